@@ -33,6 +33,7 @@ public final class KnownSettings {
           CertifierSettings.REPLICAS_PER_SENDER,
           CertifierSettings.SEGMENT_KB,
           CertifierSettings.STREAM_MEMORY_KB,
+          DispatcherSettings.HOME_LEASE,
           PostgresSettings.WRITESETS_PER_LANE);
 
   private KnownSettings() {}

@@ -8,6 +8,11 @@ import java.util.Arrays;
  * lazyrep.injected_faults} lists the enabled ones, separated by commas.
  */
 public enum InjectedFault {
+  // The rules of the home lease that dispatchers follow.
+  SKIP_EPOCH_CONFIRMATION,
+  SKIP_READ_LEASES,
+  SKIP_FOREIGN_LOCK_CHECK,
+
   SKIP_BARRIER,
   SKIP_VALIDATION,
   SKIP_FSYNC,

@@ -2,10 +2,12 @@ package io.lazyrep.dispatcher.barrier;
 
 import io.lazyrep.core.certification.message.Barrier;
 import io.lazyrep.core.certification.message.Homing;
+import io.lazyrep.core.lease.Lease;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.dispatcher.model.MedianLatency;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -63,9 +65,10 @@ public final class BarrierBatcher {
   private long lastAnswerNanos;
   private Homing homing = Homing.NONE;
   private long homingRound;
-  private long rateStartNanos;
-  private long rateStartVersion;
-  private double commitsPerSecond;
+  private Lease lease = Lease.NONE;
+  private long leaseRound;
+  private Runnable leaseListener = () -> {};
+  private final CommitRates rates = new CommitRates();
 
   public BarrierBatcher(
       Scheduler scheduler, BarrierFeed feed, VersionVector versions, CommitHistory history) {
@@ -96,6 +99,29 @@ public final class BarrierBatcher {
     return waiter;
   }
 
+  /**
+   * Runs {@code callback} as {@link #await} does, or else {@code timeoutCallback} after {@code
+   * timeout}.
+   */
+  public Cancellable awaitWithin(Duration timeout, Runnable callback, Runnable timeoutCallback) {
+    List<Cancellable> waits = new ArrayList<>(2);
+    Cancellable both = () -> waits.forEach(Cancellable::cancel);
+    waits.add(
+        scheduler.schedule(
+            timeout,
+            () -> {
+              both.cancel();
+              timeoutCallback.run();
+            }));
+    waits.add(
+        await(
+            () -> {
+              both.cancel();
+              callback.run();
+            }));
+    return both;
+  }
+
   /** The median time from the sending of a round to its answer on this loop. */
   public long getRoundTripNanos() {
     return roundTrip.getNanos();
@@ -111,20 +137,29 @@ public final class BarrierBatcher {
     return scheduler.getNanoTime() - lastAnswerNanos;
   }
 
-  /** The rate of the whole cluster, as of the last interval of at least a second. */
-  public double getCommitsPerSecond() {
-    return commitsPerSecond;
+  public CommitRates getRates() {
+    return rates;
   }
 
-  private void updateCommitRate() {
-    double elapsedSeconds = (lastAnswerNanos - rateStartNanos) / 1e9;
-    if (rateStartVersion == 0 || elapsedSeconds >= 1) {
-      commitsPerSecond =
-          rateStartVersion == 0
-              ? 0
-              : (versions.getCommittedVersion() - rateStartVersion) / elapsedSeconds;
-      rateStartNanos = lastAnswerNanos;
-      rateStartVersion = versions.getCommittedVersion();
+  /** As of the latest round. */
+  public Lease getLease() {
+    return lease;
+  }
+
+  /** {@code listener} follows each change of {@link #getLease}, before the callers of its round. */
+  public void setLeaseListener(Runnable listener) {
+    leaseListener = listener;
+  }
+
+  /** A later round can have read an older state, but an epoch never falls. */
+  private void updateLease(long roundNumber, Lease reported) {
+    if (reported.epoch() > lease.epoch()
+        || (reported.epoch() == lease.epoch() && roundNumber > leaseRound)) {
+      leaseRound = roundNumber;
+      if (!reported.equals(lease)) {
+        lease = reported;
+        leaseListener.run();
+      }
     }
   }
 
@@ -150,12 +185,13 @@ public final class BarrierBatcher {
     lastAnswerNanos = scheduler.getNanoTime();
     roundTrip.addSample(lastAnswerNanos - sendNanos);
     versions.merge(barrier);
-    updateCommitRate();
+    rates.addBarrier(barrier, lastAnswerNanos);
     if (roundNumber > homingRound) {
       homingRound = roundNumber;
       homing = barrier.homing();
     }
     history.addSample(barrier.committedVersion(), lastAnswerNanos);
+    updateLease(roundNumber, barrier.lease());
     while (!openRounds.isEmpty() && openRounds.getFirst().number <= roundNumber) {
       releaseWaiters(openRounds.removeFirst());
     }

@@ -17,28 +17,17 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Submits one writeset, and ends with its verdict or with an unknown outcome, never with a guess.
- */
-public final class Certification {
-  /** Gets exactly one call. */
-  public interface Listener {
-    void onCommitted();
-
-    void onAborted(Verdict.Aborted abort);
+/** A {@link Submission} that the dispatcher itself sends to the certifier. */
+public final class Certification implements Submission {
+  /** Can also move the transaction. */
+  public interface Listener extends Submission.Listener {
 
     /**
      * The writeset should come from the home replica. Returns false, which does not count as the
      * call, if the transaction cannot run there.
      */
     boolean tryMoveHome(long requiredVersion);
-
-    /** There is no verdict. {@link UnreportedCommits} tells whether it can still commit. */
-    void onUnresolved(SqlError error);
   }
-
-  /** A large writeset gets more time, as if it were replicated at 10 MB/s. */
-  private static final long TIMEOUT_NANOS_PER_BYTE = 100;
 
   /** A larger writeset is not submitted again and again while a fence is held. */
   private static final int MAX_RESUBMITTED_BYTES = 64 << 10;
@@ -91,11 +80,12 @@ public final class Certification {
                 cluster.versions().getCommittedVersion(), false, List.of(), List.of(), new byte[0]);
   }
 
-  /** The limit of each wait for a verdict, and of the local commit that follows it. */
-  long getTimeoutNanos() {
-    return cluster.timeouts().commitNanos() + writeset.changes().length * TIMEOUT_NANOS_PER_BYTE;
+  @Override
+  public long getTimeoutNanos() {
+    return cluster.timeouts().computeCommitNanos(writeset.changes().length);
   }
 
+  @Override
   public void submit() {
     if (!session.getCommits().tryAddSubmission(id)) {
       listener.onUnresolved(ClusterErrors.CANCELED);
@@ -113,6 +103,7 @@ public final class Certification {
                 verdict -> session.getGuard().execute(() -> onVerdict(verdict)));
   }
 
+  @Override
   public void check(long nowNanos) {
     if (nowNanos - deadlineNanos < 0) {
       return;
@@ -130,17 +121,19 @@ public final class Certification {
     }
   }
 
-  /** Returns 0 unless it has committed. */
+  @Override
   public long getCommittedVersion() {
     return committedVersion;
   }
 
   /** Ends a wait for a fence. A submitted writeset still gets its verdict. */
+  @Override
   public void cancel() {
     isCancelled = true;
   }
 
   /** Follows the loss of the client. An attempt at home still gets its verdict. */
+  @Override
   public void abandon() {
     CertifierClient.Submission pending = submission;
     if (pending != null && attempt.isAtHome() && !awaitsVerdict) {

@@ -29,14 +29,14 @@ public final class LocalCommit implements Attempt.Listener {
 
   private final ClusterAccess cluster;
   private final Attempt attempt;
-  private final @Nullable Certification certification;
+  private final @Nullable Submission certification;
   private final Listener listener;
 
   /** {@code certification} has committed, or is null if the transaction needs none. */
   public LocalCommit(
       ClusterAccess cluster,
       Attempt attempt,
-      @Nullable Certification certification,
+      @Nullable Submission certification,
       Listener listener) {
     this.cluster = cluster;
     this.attempt = attempt;
@@ -52,7 +52,7 @@ public final class LocalCommit implements Attempt.Listener {
     }
   }
 
-  public @Nullable Certification getCertification() {
+  public @Nullable Submission getCertification() {
     return certification;
   }
 

@@ -84,6 +84,16 @@ public final class DispatcherSettings {
           true,
           "Whether the losers of a conflict queue for its row, and transactions that keep conflicting run on the home replica or commit in groups.");
 
+  /**
+   * The lease makes locks exclusive by construction. It is off until it has passed the fault tests,
+   * and then replaces the claims and fences. See journal/lease-in-the-dispatcher.md.
+   */
+  public static final Setting<Boolean> HOME_LEASE =
+      Setting.ofBoolean(
+          "dispatcher.home_lease",
+          false,
+          "Whether locks, READ COMMITTED and DDL use the home's logged lease. For tests only.");
+
   public static final Setting<Integer> RESULT_CACHE_MB =
       Setting.ofInt(
           "dispatcher.result_cache_mb",
@@ -95,6 +105,7 @@ public final class DispatcherSettings {
       List.of(
           RESULT_CACHE_MB,
           CONTENTION_CONTROL,
+          HOME_LEASE,
           EVENT_LOOPS,
           OLD_SNAPSHOT_VERSIONS,
           MAX_CONNECTIONS,

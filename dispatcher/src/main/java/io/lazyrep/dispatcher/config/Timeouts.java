@@ -11,6 +11,16 @@ public record Timeouts(
     long admissionNanos,
     Duration deadlock,
     Duration fenceIdle) {
+  /** A large writeset gets more time, as if it were replicated at 10 MB/s. */
+  private static final long COMMIT_NANOS_PER_BYTE = 100;
+
+  /**
+   * Returns the limit of the wait for the verdict of a writeset with {@code byteCount} of changes.
+   */
+  public long computeCommitNanos(int byteCount) {
+    return commitNanos + byteCount * COMMIT_NANOS_PER_BYTE;
+  }
+
   public static Timeouts of(ClusterConfig config) {
     return new Timeouts(
         config.get(DispatcherSettings.START_TIMEOUT).toNanos(),

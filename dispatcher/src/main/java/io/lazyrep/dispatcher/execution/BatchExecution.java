@@ -15,13 +15,18 @@ import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.model.ClusterErrors;
 import io.lazyrep.dispatcher.model.ResultListener;
 import io.lazyrep.dispatcher.model.Watchdog;
+import io.lazyrep.dispatcher.plan.HomeRouting;
+import io.lazyrep.dispatcher.plan.LeasePlacement;
 import io.lazyrep.dispatcher.plan.ReadCommitted;
 import io.lazyrep.dispatcher.replay.ConflictRecovery;
 import io.lazyrep.dispatcher.replay.HedgedExecution;
 import io.lazyrep.dispatcher.replay.Repeatability;
 import io.lazyrep.dispatcher.replay.RetryPolicy;
 import io.lazyrep.dispatcher.routing.Attempt;
+import io.lazyrep.dispatcher.routing.HomeTracker;
+import io.lazyrep.dispatcher.routing.LeaseTracker;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
+import io.lazyrep.dispatcher.transaction.HomePlacement;
 import io.lazyrep.dispatcher.transaction.QueuedBatch;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
@@ -57,6 +62,10 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
   final RetryPolicy retryPolicy;
   final ExecutionStateMachine machine;
   final Repeatability repeatability;
+
+  /** The placement of the transaction, if that uses the lease. */
+  final @Nullable LeasePlacement lease;
+
   final RunDispatcher runs;
   final ReplyHandler replies;
   final CommitHandler commits;
@@ -89,6 +98,10 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
                 && !transaction.isExplicit()
                 && session.canChangeReplica()
                 && ReadCommitted.canRunOptimistically(cluster, session, batch)));
+    if (transaction.findPlacement() == null) {
+      transaction.setPlacement(createPlacement());
+    }
+    lease = transaction.getPlacement() instanceof LeasePlacement leased ? leased : null;
     arrivalNanos = cluster.getNanoTime();
     previousSubmissionNumber = session.getCommits().getLastNumber();
     lastBlockerRequestNanos = arrivalNanos;
@@ -118,7 +131,9 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
   public void start() {
     cluster.loop().watchdog().add(this);
     session.getLocks().stopFenceTimer();
-    if (repeatability.canRetry()
+    if (lease != null) {
+      lease.recordBatchStart();
+    } else if (repeatability.canRetry()
         && finish
         && !transaction.isExplicit()
         && batch.onlyAddsColumns()) {
@@ -239,9 +254,11 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
       return;
     }
     lastBlockerRequestNanos = nowNanos;
-    if (!session.getLocks().hasFences()
-        && !preconditions.hasDeferredFences()
-        && !batch.dropsOrAltersObject()) {
+    if (lease != null
+        ? !lease.delaysWriters()
+        : !session.getLocks().hasFences()
+            && !preconditions.hasDeferredFences()
+            && !batch.dropsOrAltersObject()) {
       return;
     }
     ExecutionState state = machine.getState();
@@ -282,6 +299,12 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
                 new QueuedBatch(session, transaction, batch, finish, listener, resume, this::end));
   }
 
+  private HomePlacement createPlacement() {
+    return cluster.homes() instanceof LeaseTracker leases
+        ? new LeasePlacement(cluster, leases, session, transaction)
+        : new HomeRouting(cluster, (HomeTracker) cluster.homes(), session, transaction);
+  }
+
   private void startSpeculation() {
     runs.startSpeculation();
   }
@@ -320,7 +343,7 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
 
   @Override
   public void suspend() {
-    runs.resetClaim();
+    transaction.getPlacement().recordDiscardedRun();
     preconditions.restoreFences();
     discardWork(machine.getState());
     repeatability.recordDiscardedRun();
@@ -329,6 +352,7 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
 
   /** Ends every wait and attempt of {@code state}, and drops the output that is held. */
   private void discardWork(ExecutionState state) {
+    preconditions.cancelConfirmation();
     stopWaiting();
     Attempt attempt = state.findAttempt();
     if (state instanceof Starting starting) {
@@ -384,9 +408,7 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
   }
 
   void loseSession(String reason) {
-    SqlError error = SessionContext.createLossError(reason);
-    session.setFatalError(error);
-    fail(ClusterErrors.createConflict("the loss of the session's state", error.message()));
+    fail(session.recordLoss(reason));
   }
 
   /** Makes {@code attempt} the one that the client sees. */
@@ -411,9 +433,13 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
     if (machine.getPhase() == Phase.ENDED) {
       return;
     }
+    preconditions.cancelConfirmation();
     transaction.contention.stopWaiting();
     commits.releaseWritesetMemory();
     machine.transitionTo(Phase.ENDED);
+    if (lease != null) {
+      lease.recordBatchEnd(finish);
+    }
     if (recovery != null) {
       recovery.recordHiddenConflicts();
     }

@@ -8,15 +8,19 @@ import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.dispatcher.commit.Certification;
+import io.lazyrep.dispatcher.commit.HomeSubmission;
 import io.lazyrep.dispatcher.commit.LocalCommit;
+import io.lazyrep.dispatcher.commit.Submission;
 import io.lazyrep.dispatcher.execution.ExecutionState.Certifying;
 import io.lazyrep.dispatcher.execution.ExecutionState.CommittingLocally;
 import io.lazyrep.dispatcher.execution.ExecutionState.Finished;
 import io.lazyrep.dispatcher.model.ClusterErrors;
 import io.lazyrep.dispatcher.model.ResultListener;
+import io.lazyrep.dispatcher.plan.HomeRouting;
 import io.lazyrep.dispatcher.replay.Repeatability;
 import io.lazyrep.dispatcher.replay.RetryPolicy;
 import io.lazyrep.dispatcher.routing.Attempt;
+import io.lazyrep.dispatcher.routing.LeaseTracker;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
@@ -24,7 +28,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the finished transaction of one batch through certification and its local commit. */
-final class CommitHandler implements Certification.Listener, LocalCommit.Listener {
+final class CommitHandler
+    implements Certification.Listener, HomeSubmission.Listener, LocalCommit.Listener {
 
   private final BatchExecution execution;
   private final ClusterAccess cluster;
@@ -60,6 +65,15 @@ final class CommitHandler implements Certification.Listener, LocalCommit.Listene
       return;
     }
     writesetMemory = source.takeOfferedMemory();
+    if (execution.lease != null
+        && source.isReadCommitted()
+        && !source.isUnderLease()
+        && finished.writeset() != null
+        && !finished.writeset().tables().isEmpty()) {
+      // Only the lease decides the conflicts of READ COMMITTED, and a query has hidden this write.
+      moveHome(0, ClusterErrors.createFailedMoveHome(""));
+      return;
+    }
     if (finished.writeset() != null
         && finished.writeset().changes().length > 0
         && !source.isReadCommitted()
@@ -74,16 +88,20 @@ final class CommitHandler implements Certification.Listener, LocalCommit.Listene
     }
     preconditions.awaitAdmission(
         () -> {
-          Certification certification =
-              new Certification(
-                  cluster,
-                  session,
-                  source,
-                  revealedId,
-                  finished,
-                  yieldsToHome(source, finished),
-                  retryPolicy,
-                  this);
+          Submission certification =
+              source.isUnderLease()
+                      && finished.writeset() != null
+                      && cluster.homes() instanceof LeaseTracker leases
+                  ? new HomeSubmission(cluster, leases, session, source, revealedId, finished, this)
+                  : new Certification(
+                      cluster,
+                      session,
+                      source,
+                      revealedId,
+                      finished,
+                      yieldsToHome(source, finished),
+                      retryPolicy,
+                      this);
           machine.transitionTo(new Certifying(state, certification));
           certification.submit();
         });
@@ -91,8 +109,9 @@ final class CommitHandler implements Certification.Listener, LocalCommit.Listene
 
   /** Whether the writeset ran away from home, and its transaction may be able to run there. */
   private boolean yieldsToHome(Attempt source, Outcome.Finished finished) {
-    return cluster.homes().isEnabled()
-        && (!source.isAtHome() || transaction.home.isAwayFromHome(cluster, session, source))
+    return transaction.getPlacement() instanceof HomeRouting claims
+        && cluster.homes().isEnabled()
+        && (!source.isAtHome() || claims.isAwayFromHome(source))
         && session.canChangeReplica()
         && !finished.awaitsVerdict()
         && transaction.getRevealedId() == null
@@ -108,7 +127,7 @@ final class CommitHandler implements Certification.Listener, LocalCommit.Listene
       return false;
     }
     preconditions.raiseMinimumVersion(requiredVersion);
-    transaction.home.requireHome();
+    transaction.getPlacement().requireHome();
     execution.runs.retryAtHome();
     return true;
   }
@@ -120,7 +139,7 @@ final class CommitHandler implements Certification.Listener, LocalCommit.Listene
   }
 
   /** {@code certification} has committed, or is null if the transaction needs none. */
-  private void completeCommit(Finished state, @Nullable Certification certification) {
+  private void completeCommit(Finished state, @Nullable Submission certification) {
     if (!state.getOutcome().awaitsVerdict()) {
       reportCommit(state, certification, null);
       return;
@@ -143,7 +162,7 @@ final class CommitHandler implements Certification.Listener, LocalCommit.Listene
   public void onLocalCommitEnd(byte[] notices, Completion result) {
     CommittingLocally committing = (CommittingLocally) machine.getState();
     Finished state = committing.finished();
-    Certification certification = committing.commit().getCertification();
+    Submission certification = committing.commit().getCertification();
     execution.stopWaiting();
     output.addLastPart(notices);
     if (result.outcome() instanceof Outcome.Finished) {
@@ -162,7 +181,7 @@ final class CommitHandler implements Certification.Listener, LocalCommit.Listene
 
   /** {@code localResult} is that of a successful {@link LocalCommit}. */
   private void reportCommit(
-      Finished state, @Nullable Certification certification, @Nullable Completion localResult) {
+      Finished state, @Nullable Submission certification, @Nullable Completion localResult) {
     Outcome.Finished finished = state.getOutcome();
     if (finished.writeset() != null) {
       session.setLastUpdateNanos(transaction.getRunNanos());
@@ -192,7 +211,9 @@ final class CommitHandler implements Certification.Listener, LocalCommit.Listene
       return;
     }
     SqlError error = ClusterErrors.describeAbort(abort);
-    if (abort.cause() == Verdict.Cause.LOCK_LOST
+    if (abort.cause() == Verdict.Cause.LEASED) {
+      moveHome(abort.retryVersion(), error);
+    } else if (abort.cause() == Verdict.Cause.LOCK_LOST
         || abort.cause() == Verdict.Cause.REFUSED
         || abort.cause() == Verdict.Cause.TOO_LARGE) {
       execution.fail(error);
@@ -222,5 +243,29 @@ final class CommitHandler implements Certification.Listener, LocalCommit.Listene
 
   void releaseWritesetMemory() {
     writesetMemory.cancel();
+  }
+
+  @Override
+  public void onNotSubmitted(Attempt source, Outcome outcome) {
+    if (transaction.getRevealedId() != null) {
+      // The certifier can have a verdict for that id already.
+      execution.fail(ClusterErrors.HOME_CHANGED);
+    } else if (outcome instanceof Outcome.LeaseRefused refused) {
+      execution.replies.onLeaseRefused(source, refused.reason());
+    } else {
+      execution.replies.onReplicaAbort(
+          source,
+          outcome instanceof Outcome.Aborted aborted
+              ? aborted.error()
+              : ClusterErrors.HOME_CHANGED);
+    }
+  }
+
+  /** Runs the batch again at home, or else fails with {@code error}. */
+  void moveHome(long requiredVersion, SqlError error) {
+    if (transaction.getRevealedId() != null || !tryMoveHome(requiredVersion)) {
+      transaction.getPlacement().recordFailedMove();
+      execution.fail(error);
+    }
   }
 }

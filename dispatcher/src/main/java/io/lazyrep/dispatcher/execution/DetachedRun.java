@@ -49,7 +49,7 @@ public final class DetachedRun implements Attempt.Listener, Watchdog.Watched, Ca
             true,
             false,
             TransactionStart.Mode.NORMAL);
-    attempt.run(start, 0, List.of(operation), true, ReplicaRequest.LockUse.NONE, this);
+    attempt.run(start, 0, List.of(operation), true, ReplicaRequest.LockUse.NONE, null, this);
   }
 
   @Override

@@ -2,8 +2,8 @@ package io.lazyrep.dispatcher.execution;
 
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.Outcome;
-import io.lazyrep.dispatcher.commit.Certification;
 import io.lazyrep.dispatcher.commit.LocalCommit;
+import io.lazyrep.dispatcher.commit.Submission;
 import io.lazyrep.dispatcher.model.Stage;
 import io.lazyrep.dispatcher.replay.HedgedExecution;
 import io.lazyrep.dispatcher.replay.TransactionReplay;
@@ -181,7 +181,7 @@ sealed interface ExecutionState {
   }
 
   /** The writeset has been submitted. */
-  record Certifying(Finished finished, Certification certification) implements ExecutionState {
+  record Certifying(Finished finished, Submission certification) implements ExecutionState {
     @Override
     public Phase phase() {
       return Phase.CERTIFYING;

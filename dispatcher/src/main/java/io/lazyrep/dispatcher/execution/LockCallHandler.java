@@ -274,24 +274,14 @@ final class LockCallHandler implements Cancellable {
   /** The previous holder can have committed in another session, after the barrier of the batch. */
   private void grantAfterBarrier(Attempt attempt) {
     SessionGuard guard = session.getGuard();
-    Runnable grantCallback =
-        () -> {
-          pending.cancel();
-          attempt.grantLock(cluster.versions().getCommittedVersion());
-        };
-    Runnable timeoutCallback =
-        () -> {
-          pending.cancel();
-          cancelStatement(attempt, ClusterErrors.NO_QUORUM);
-        };
-    Duration timeout = Duration.ofNanos(cluster.timeouts().startNanos());
-    Cancellable timer = cluster.scheduler().schedule(timeout, guard.wrapCallback(timeoutCallback));
-    Cancellable barrier = cluster.barriers().await(guard.wrapCallback(grantCallback));
     pending =
-        () -> {
-          timer.cancel();
-          barrier.cancel();
-        };
+        cluster
+            .barriers()
+            .awaitWithin(
+                Duration.ofNanos(cluster.timeouts().startNanos()),
+                guard.wrapCallback(
+                    () -> attempt.grantLock(cluster.versions().getCommittedVersion())),
+                guard.wrapCallback(() -> cancelStatement(attempt, ClusterErrors.NO_QUORUM)));
   }
 
   /** Returns false, and undoes only the last call, if the batch has released a lock. */

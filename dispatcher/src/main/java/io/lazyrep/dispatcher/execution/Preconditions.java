@@ -7,6 +7,7 @@ import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.execution.TableReference;
 import io.lazyrep.core.execution.TimeoutSettings;
 import io.lazyrep.core.execution.TreeMember;
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.execution.ExecutionState.Phase;
 import io.lazyrep.dispatcher.freshness.RetryFences;
@@ -15,6 +16,8 @@ import io.lazyrep.dispatcher.model.ClusterErrors;
 import io.lazyrep.dispatcher.model.LockMode;
 import io.lazyrep.dispatcher.model.SessionGuard;
 import io.lazyrep.dispatcher.model.WaitLimit;
+import io.lazyrep.dispatcher.plan.HomeRouting;
+import io.lazyrep.dispatcher.plan.LeasePlacement;
 import io.lazyrep.dispatcher.replay.BatchWaits;
 import io.lazyrep.dispatcher.replay.TransactionReplay;
 import io.lazyrep.dispatcher.routing.Attempt;
@@ -23,7 +26,6 @@ import io.lazyrep.dispatcher.statement.FenceRequest;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
-import io.lazyrep.dispatcher.transaction.HomeRouting;
 import io.lazyrep.dispatcher.transaction.LockLimits;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
@@ -37,6 +39,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +49,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Preconditions implements BatchWaits {
   private static final int APPLY_TIME_FACTOR = 4;
+  private static final Duration LEASE_POLL_INTERVAL = Duration.ofMillis(5);
   private static final Duration ANALYSIS_POLL_INTERVAL = Duration.ofMillis(1);
 
   private final ClusterAccess cluster;
@@ -57,6 +62,7 @@ final class Preconditions implements BatchWaits {
   private final @Nullable Runnable barrierSendCallback;
   private final Runnable readyCallback;
   private final Consumer<SqlError> errorCallback;
+  private final @Nullable LeasePlacement lease;
   private final Batch batch;
   private final boolean finish;
   private List<TableReference> unresolvedTables;
@@ -83,9 +89,12 @@ final class Preconditions implements BatchWaits {
   private long minimumVersion;
   private long startDeadlineNanos;
   private @Nullable Cancellable pending;
+  private Cancellable confirmation = () -> {};
   private @Nullable SqlError timeoutError;
   private long timeoutNanos;
   private boolean hasEarlyBarrier;
+  private boolean hasBarrier;
+  private boolean hasAwaitedHome;
 
   /** The last attempt that has waited for a lock without a backend, and since when. */
   private @Nullable Attempt suspendedAttempt;
@@ -110,20 +119,23 @@ final class Preconditions implements BatchWaits {
     this.transaction = transaction;
     this.batch = batch;
     this.finish = finish;
+    lease = transaction.getPlacement() instanceof LeasePlacement leased ? leased : null;
     boolean locksTablesAtHome = HomeRouting.locksTablesAtHome(cluster, session, transaction, batch);
     unresolvedTables =
         transaction.fenceReferences.addBatch(
             batch.getStatements(), !locksTablesAtHome && !batch.getFences().tables().isEmpty());
     ParsedStatement statement = batch.findOnlyExecution();
     List<TableReference> copyTargets =
-        statement == null || transaction.hasStarted() || transaction.isExplicit()
+        statement == null || lease != null || transaction.hasStarted() || transaction.isExplicit()
             ? List.of()
             : FenceRequest.listCopyTargets(statement);
     isCopy = !copyTargets.isEmpty();
     if (isCopy) {
       unresolvedTables = copyTargets;
     }
-    if (transaction.hasStarted() && TransactionReplay.isApplicable(transaction, batch)) {
+    if (lease == null
+        && transaction.hasStarted()
+        && TransactionReplay.isApplicable(transaction, batch)) {
       // An idle transaction has lost its fences, which a replay needs again.
       fences = transaction.history.listFencedTables();
     } else if (!transaction.hasStarted()
@@ -220,23 +232,59 @@ final class Preconditions implements BatchWaits {
     }
   }
 
-  /** Claims the tables of the transaction, and then awaits a barrier that reports its home. */
-  void awaitClaim() {
+  /** Asks for a home, and then awaits a barrier that reports it. */
+  void awaitHome() {
+    if (hasAwaitedHome && isLate(cluster.getNanoTime())) {
+      errorCallback.accept(ClusterErrors.NO_FRESH_REPLICA);
+      return;
+    }
+    hasAwaitedHome = true;
     machine.transitionTo(Phase.AWAITING_HOME);
-    Attempt attempt = transaction.findAttempt();
     setTimedWait(
-        cluster
-            .homes()
-            .claim(
-                transaction.home.getClaimedTables(),
-                attempt != null
-                    ? attempt.getReplica()
-                    : session.getPinnedReplica() != null
-                        ? session.getPinnedReplica()
-                        : session.getPreferredReplica(),
-                guard.wrapCallback(this::awaitBarrier)),
+        transaction.getPlacement().awaitHome(guard.wrapCallback(this::awaitBarrier)),
         cluster.timeouts().startNanos(),
         ClusterErrors.NO_QUORUM);
+  }
+
+  /** Reports readiness again after a short delay. The session's timeouts limit the whole wait. */
+  void awaitLeaseRelease() {
+    WaitLimit limit = LockLimits.create(session, getTimeoutSettings(), arrivalNanos);
+    if (limit != null && limit.hasExpired(cluster.getNanoTime())) {
+      errorCallback.accept(limit.error());
+      return;
+    }
+    renewStartDeadline();
+    machine.transitionTo(Phase.AWAITING_HOME);
+    pending =
+        cluster.scheduler().schedule(LEASE_POLL_INTERVAL, guard.wrapCallback(this::awaitBarrier));
+  }
+
+  /** Whether a barrier has followed the arrival of the batch. */
+  boolean hasBarrier() {
+    return hasBarrier;
+  }
+
+  /** Holds the replies of {@code attempt} until {@link #hasBarrier}, which can abort it instead. */
+  void confirmBeforeReplies(Attempt attempt) {
+    if (hasBarrier) {
+      return;
+    }
+    attempt.holdReplies();
+    confirmation =
+        cluster
+            .barriers()
+            .awaitWithin(
+                Duration.ofNanos(cluster.timeouts().startNanos()),
+                () -> {
+                  hasBarrier = true;
+                  attempt.releaseReplies();
+                },
+                guard.wrapCallback(() -> errorCallback.accept(ClusterErrors.NO_QUORUM)));
+  }
+
+  /** Follows the end of the run for which {@link #confirmBeforeReplies} was called. */
+  void cancelConfirmation() {
+    confirmation.cancel();
   }
 
   /** Reports readiness again after a short delay, in which an analysis can arrive. */
@@ -256,6 +304,9 @@ final class Preconditions implements BatchWaits {
     if (!transaction.runsAtReadCommitted()) {
       return false;
     }
+    if (lease != null && lease.needsHome()) {
+      return lease.needsBarrier();
+    }
     return finish
         || batch.getStatementCount() == 0
         || batch.resumesPortal()
@@ -263,15 +314,15 @@ final class Preconditions implements BatchWaits {
   }
 
   /**
-   * Whether it needs a barrier for the reason in {@link HolderRollback}. Any error releases locks,
+   * Whether it needs a barrier for the reason in {@code HolderRollback}. Any error releases locks,
    * but a commit with a preview cannot fail in the engine.
    */
   private boolean mayReleaseLocks() {
-    Attempt holder = transaction.findLockHolder();
+    Attempt holder = lease == null ? transaction.findLockHolder() : null;
     return holder != null && !(finish && batch.isEmpty() && holder.hasPreview());
   }
 
-  private void awaitBarrier() {
+  void awaitBarrier() {
     hasEarlyBarrier = false;
     machine.transitionTo(Phase.AWAITING_BARRIER);
     setTimedWait(
@@ -281,6 +332,7 @@ final class Preconditions implements BatchWaits {
   }
 
   private void onBarrier() {
+    hasBarrier = true;
     if ((!hasDeferredFences && !batch.getFences().tables().isEmpty())
         || !fencedVersions.isEmpty()) {
       // DDL must see the latest rows of its tables, and can lock more of them than it names.
@@ -318,6 +370,10 @@ final class Preconditions implements BatchWaits {
 
   @Override
   public void addFences(List<String> tables) {
+    if (lease != null) {
+      lease.addLeasedTables(TableSet.copyOf(tables));
+      return;
+    }
     fences = new HashSet<>(fences);
     fences.addAll(tables);
   }
@@ -438,7 +494,19 @@ final class Preconditions implements BatchWaits {
 
   private void onTablesResolved(ReplicaResponse.TablesResolved reply) {
     unresolvedTables = List.of();
-    if (!isCopy) {
+    if (lease != null) {
+      // Analyses and writesets name a partition by its root.
+      addFences(
+          batch.addReadLocks(
+              Stream.concat(
+                      reply.tables().stream(),
+                      reply.treeMembers().stream().map(TreeMember::rootName))
+                  .toList()));
+      fencedVersions =
+          reply.tables().stream()
+              .distinct()
+              .collect(Collectors.toMap(table -> table, cluster.versions()::getTableVersion));
+    } else if (!isCopy) {
       batch.fencedTables = batch.addReadLocks(reply.tables());
       // The readers that the lock waits for must be able to commit. The next batch fences the rest.
       boolean defersReadLocks =

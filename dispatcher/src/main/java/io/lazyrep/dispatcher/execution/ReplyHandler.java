@@ -21,6 +21,7 @@ import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,6 +103,12 @@ final class ReplyHandler implements Attempt.Listener {
     Outcome outcome = result.outcome();
     if (outcome instanceof Outcome.Aborted aborted) {
       onReplicaAbort(source, aborted.error());
+    } else if (outcome instanceof Outcome.LeaseRefused refused) {
+      onLeaseRefused(source, refused.reason());
+    } else if (outcome instanceof Outcome.Open open
+        && execution.lease != null
+        && execution.lease.hasLockedAway(source, open)) {
+      execution.commits.moveHome(0, ClusterErrors.createFailedMoveHome(""));
     } else if (outcome instanceof Outcome.SessionLost lost) {
       execution.loseSession(lost.reason());
     } else if (batch.needsSnapshot()
@@ -194,7 +201,29 @@ final class ReplyHandler implements Attempt.Listener {
     }
   }
 
+  void onLeaseRefused(Attempt source, Outcome.LeaseRefused.Reason reason) {
+    Objects.requireNonNull(execution.lease).recordRefusal(source, reason);
+    if (reason != Outcome.LeaseRefused.Reason.OUTDATED_ANALYSIS) {
+      execution.commits.moveHome(
+          0,
+          reason == Outcome.LeaseRefused.Reason.NOT_HOME
+              ? ClusterErrors.HOME_CHANGED
+              : ClusterErrors.createFailedMoveHome(""));
+      return;
+    }
+    // Nothing has run, so the batch needs no permission to run again.
+    if (isFirstBatch) {
+      session.discardAttempt(source);
+    }
+    output.discard();
+    machine.transitionTo(Phase.SUSPENDED);
+    preconditions.awaitBarrier();
+  }
+
   void onReplicaAbort(Attempt source, SqlError error) {
+    if (execution.lease != null && source.isUnderLease() && source.isReadCommitted()) {
+      execution.lease.recordAbort(source, error);
+    }
     execution.runs.avoidReplica(source.getReplica());
     if (error.sqlState().equals(SqlError.SERIALIZATION_FAILURE)
         && execution.getRecovery().tryAfterAbort(source, error)) {

@@ -1,8 +1,10 @@
 package io.lazyrep.dispatcher.execution;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.message.Homing;
 import io.lazyrep.core.execution.ReplicaRequest.LockUse;
+import io.lazyrep.core.lease.HomeRequest;
 import io.lazyrep.dispatcher.execution.ExecutionState.Phase;
 import io.lazyrep.dispatcher.execution.ExecutionState.Replaying;
 import io.lazyrep.dispatcher.execution.ExecutionState.Running;
@@ -21,7 +23,7 @@ import io.lazyrep.dispatcher.replay.TransactionReplay;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
-import io.lazyrep.dispatcher.transaction.HomeRouting;
+import io.lazyrep.dispatcher.transaction.HomePlacement;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import java.time.Duration;
@@ -53,7 +55,6 @@ final class RunDispatcher {
   private final Preconditions preconditions;
   private final Repeatability repeatability;
   private final ExecutionStateMachine machine;
-  private boolean hasClaimed;
   private boolean hasRouted;
   private @Nullable CacheableRead cacheableRead;
   private @Nullable ReplicaConnection avoidedReplica;
@@ -76,29 +77,40 @@ final class RunDispatcher {
   /** Continues once the preconditions hold, and sends the batch home if it must run there. */
   void route() {
     hasRouted = true;
-    HomeRouting.Requirement requirement =
-        transaction.home.plan(
-            cluster,
-            session,
-            transaction,
-            batch,
-            finish,
-            cluster.getNanoTime() - arrivalNanos < MAX_ANALYSIS_WAIT_NANOS,
-            canAwaitProbe());
+    HomePlacement placement = transaction.getPlacement();
+    long nowNanos = cluster.getNanoTime();
+    HomePlacement.Requirement requirement;
+    try {
+      requirement =
+          placement.plan(
+              batch,
+              finish,
+              new HomePlacement.Options(
+                  nowNanos - arrivalNanos < MAX_ANALYSIS_WAIT_NANOS,
+                  canAwaitProbe(),
+                  repeatability.canMove(),
+                  preconditions.hasBarrier()));
+    } catch (SqlErrorException refusal) {
+      execution.fail(refusal.getError());
+      return;
+    }
     if (machine.getState() instanceof Speculating speculating
-        && (requirement != HomeRouting.Requirement.NONE || transaction.home.isAtHome())) {
+        && (requirement != HomePlacement.Requirement.NONE || placement.isAtHome())) {
       speculating.speculation().cancel();
       machine.transitionTo(Phase.AWAITING_BARRIER);
     }
-    if (requirement == HomeRouting.Requirement.ANALYSIS) {
-      preconditions.awaitAnalysis();
-    } else if (requirement == HomeRouting.Requirement.CLAIM && !hasClaimed) {
-      hasClaimed = true;
-      preconditions.awaitClaim();
-    } else if (isFirstBatch) {
-      startTransaction();
-    } else {
-      renewSnapshot();
+    switch (requirement) {
+      case ANALYSIS -> preconditions.awaitAnalysis();
+      case BARRIER -> preconditions.awaitBarrier();
+      case HOME -> preconditions.awaitHome();
+      case LEASE_RELEASE -> preconditions.awaitLeaseRelease();
+      case NONE -> {
+        if (isFirstBatch) {
+          startTransaction();
+        } else {
+          renewSnapshot();
+        }
+      }
     }
   }
 
@@ -156,7 +168,7 @@ final class RunDispatcher {
           pinned.getId() + ", which holds its temporary tables or cursors, has failed");
       return;
     }
-    if (transaction.home.needsHome()) {
+    if (transaction.getPlacement().needsHome()) {
       // It can wait for LOCK TABLE there, and snapshot isolation takes its snapshot before that.
       transaction.leaveOptimisticLevel(session);
     }
@@ -179,7 +191,7 @@ final class RunDispatcher {
         repeatability.canRetry()
             && !repeatability.hasRunAgain()
             && !transaction.contention.hasPermit()
-            && !transaction.home.isAtHome()
+            && !transaction.getPlacement().isAtHome()
             && !transaction.runsAtReadCommitted()
             && transaction.getRevealedId() == null);
     transaction.setFreshness(freshness);
@@ -225,8 +237,7 @@ final class RunDispatcher {
   private void renewSnapshot() {
     Attempt open = transaction.getAttempt();
     if (transaction.awaitsReplay()
-        || transaction.home.mustReplace(
-            cluster, session, transaction, batch, open, repeatability.canRunAgain())) {
+        || transaction.getPlacement().mustReplace(batch, open, repeatability.canMove())) {
       replaceAttempt();
     } else if (TransactionReplay.isApplicable(transaction, batch)) {
       createReplay().start(batch);
@@ -263,7 +274,7 @@ final class RunDispatcher {
     if (recovery != null) {
       recovery.recordFailure();
     } else {
-      transaction.home.recordFailedMove(session);
+      transaction.getPlacement().recordFailedMove();
     }
     execution.fail(error);
   }
@@ -302,10 +313,12 @@ final class RunDispatcher {
       // The statement has started, so no barrier, claim or move applies.
       machine.transitionTo(new Running(open));
       LockUse lockUse = new LockUse(0, transaction.mayWaitForLocks(true));
-      open.run(null, 0, batch.getOperations(), finish, lockUse, execution.replies);
+      HomeRequest home =
+          transaction.getPlacement().prepareRun(open.getReplica(), open.isUnderLease());
+      open.run(null, 0, batch.getOperations(), finish, lockUse, home, execution.replies);
       return;
     }
-    if (transaction.home.isAtHome()) {
+    if (execution.lease == null && transaction.getPlacement().isAtHome()) {
       open.enterHome();
     }
     recordStatements();
@@ -346,10 +359,17 @@ final class RunDispatcher {
   private void sendLaterRun(Attempt open, long requiredVersion) {
     LockUse lockUse =
         new LockUse(
-            transaction.findLockHolder() == null ? 0 : cluster.versions().getCommittedVersion(),
+            execution.lease != null || transaction.findLockHolder() == null
+                ? 0
+                : cluster.versions().getCommittedVersion(),
             preconditions.needsStatementBarrier() && transaction.mayWaitForLocks(finish));
     machine.transitionTo(new Running(open));
-    open.run(null, requiredVersion, batch.getOperations(), finish, lockUse, execution.replies);
+    if (execution.lease != null && execution.lease.needsConfirmation(open, finish)) {
+      preconditions.confirmBeforeReplies(open);
+    }
+    HomeRequest home = transaction.getPlacement().prepareRun(open.getReplica(), false);
+    open.run(
+        null, requiredVersion, batch.getOperations(), finish, lockUse, home, execution.replies);
   }
 
   void retryAtHome() {
@@ -363,10 +383,6 @@ final class RunDispatcher {
   /** Makes the next attempt use another replica than {@code replica}, if one serves. */
   void avoidReplica(@Nullable ReplicaConnection replica) {
     avoidedReplica = replica;
-  }
-
-  void resetClaim() {
-    hasClaimed = false;
   }
 
   boolean hasRouted() {

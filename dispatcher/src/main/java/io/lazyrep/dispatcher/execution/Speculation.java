@@ -16,6 +16,7 @@ import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
+import io.lazyrep.dispatcher.transaction.HomePlacement;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import org.jspecify.annotations.Nullable;
@@ -93,9 +94,11 @@ final class Speculation implements Attempt.Listener {
     if (profile == null || analysis == null || !analysis.isDiscardable()) {
       return null;
     }
-    if (!cluster.homes().getHoming().replicaId().isEmpty()) {
-      transaction.home.plan(cluster, session, transaction, batch, finish, false, false);
-      if (transaction.home.isAtHome()) {
+    if (!cluster.homes().getHomeId().isEmpty() && session.canChangeReplica()) {
+      HomePlacement placement = transaction.getPlacement();
+      if (placement.plan(batch, finish, new HomePlacement.Options(false, false, true, false))
+              != HomePlacement.Requirement.NONE
+          || placement.isAtHome()) {
         return null;
       }
     }

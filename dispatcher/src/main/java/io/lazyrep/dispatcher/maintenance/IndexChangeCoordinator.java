@@ -14,6 +14,8 @@ import io.lazyrep.dispatcher.model.ClusterErrors;
 import io.lazyrep.dispatcher.model.LocalState;
 import io.lazyrep.dispatcher.model.ResultListener;
 import io.lazyrep.dispatcher.model.WaitLimit;
+import io.lazyrep.dispatcher.routing.LeaseTracker;
+import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
@@ -183,7 +185,12 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
   private void startCommit(IndexChangeStatus.Reached reached, String replicaId) {
     Batch batch = new Batch();
     batch.add(new Operation.Query(reached.commit()), ParsedStatement.parse(reached.commit()));
-    session.setLocalState(localState.withSetting(TrackedSetting.REPLICA, replicaId, true));
+    // Under the lease, only the home commits DDL.
+    ReplicaConnection home =
+        cluster.homes() instanceof LeaseTracker leases ? leases.findHome() : null;
+    session.setLocalState(
+        localState.withSetting(
+            TrackedSetting.REPLICA, home == null ? replicaId : home.getId(), true));
     commit = new BatchExecution(cluster, session, new Transaction(), batch, true, this);
     commit.start();
   }

@@ -104,6 +104,10 @@ public final class Batch {
     return false;
   }
 
+  public boolean hasSeveralExecutions() {
+    return executionCount > 1;
+  }
+
   public int getStatementCount() {
     return statements.size();
   }

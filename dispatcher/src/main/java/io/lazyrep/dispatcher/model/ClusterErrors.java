@@ -30,6 +30,16 @@ public final class ClusterErrors {
       createConflict(
           "concurrent update",
           "The transaction needs a newer snapshot, in which its earlier statements have other results.");
+  public static final SqlError HOME_CHANGED =
+      createConflict("a change of the home replica", "The locks of the transaction were released.");
+  public static final SqlError LOCKS_DRAINED =
+      createConflict(
+          "concurrent locks on the home replica",
+          "The transaction held locks on another replica for too long, and they were released.");
+  public static final SqlError BRIEF_LEASE_EXPIRED =
+      createConflict(
+          "an idle transaction that delays the writers of a busy table",
+          "The locks of the transaction were released.");
   public static final SqlError CANCELED =
       SqlError.of(SqlError.QUERY_CANCELED, "canceling statement due to user request");
 
@@ -52,7 +62,7 @@ public final class ClusterErrors {
               "the loss of an advisory lock",
               "The certifier revoked the lock while this dispatcher was unreachable.");
       case LEASED -> createConflict("concurrent locks on the home replica" + table, null);
-      case EPOCH_ENDED -> createConflict("a change of the home replica", null);
+      case EPOCH_ENDED -> HOME_CHANGED;
       case RESOLVED ->
           createConflict("a call of lazyrep.transaction_status before the commit", null);
       case TOO_LARGE ->

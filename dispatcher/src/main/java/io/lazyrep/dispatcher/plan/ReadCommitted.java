@@ -3,6 +3,7 @@ package io.lazyrep.dispatcher.plan;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.dispatcher.model.Batch;
+import io.lazyrep.dispatcher.routing.LeaseTracker;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.SessionContext;
@@ -28,6 +29,8 @@ public final class ReadCommitted {
         || !transaction.isExplicit()
         || !transaction.isReadCommitted(session)
         || session.hasUnrepeatableState()
+        // An idle home runs the read itself, and so takes its table locks.
+        || (cluster.homes() instanceof LeaseTracker leases && !leases.isHomeLoaded())
         || !session.canDetachReads(cluster.getNanoTime())
         || statement.usesObjectIds()
         || batch.hasRelativeTime()

@@ -258,7 +258,8 @@ public final class ConflictRecovery {
    * replay would give the same results. A null {@code tables} means any.
    */
   private boolean hasObservedLoss(@Nullable List<String> tables) {
-    return (transaction.wasIdleAfterWrite() && !transaction.home.hasClaims()) || hasScanned(tables);
+    return (transaction.wasIdleAfterWrite() && !transaction.getPlacement().hasClaims())
+        || hasScanned(tables);
   }
 
   /** A scan at snapshot isolation has seen the row before its change, whatever it has returned. */

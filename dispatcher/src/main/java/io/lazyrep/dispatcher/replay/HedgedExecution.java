@@ -9,7 +9,6 @@ import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.freshness.ShapeProfile;
 import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.routing.Attempt;
-import io.lazyrep.dispatcher.routing.HomeTracker;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.routing.ResendPolicy;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
@@ -86,7 +85,10 @@ public final class HedgedExecution implements Attempt.Listener {
   /** Starts the first attempt, on {@code avoided} only if no other replica serves. */
   public void start(@Nullable ReplicaConnection avoided) {
     updateRequiredVersion();
-    home = transaction.home.findReplica(cluster, session);
+    home = transaction.getPlacement().findReplica();
+    if (hasLostHome()) {
+      return;
+    }
     if (home != null) {
       launch(home.isServing() || home.keepsHome() ? home : null);
       return;
@@ -123,7 +125,7 @@ public final class HedgedExecution implements Attempt.Listener {
     // A second attempt would evade the lock that the first one waits for.
     if (replica == home
         && (home.isHealthy(nowNanos)
-            || ((transaction.home.needsHome() || home.keepsHome())
+            || ((transaction.getPlacement().needsHome() || home.keepsHome())
                 && cluster.homes().findHome() == home))) {
       return;
     }
@@ -193,13 +195,9 @@ public final class HedgedExecution implements Attempt.Listener {
     return requiredVersion;
   }
 
-  /** Whether its attempt was sent to a home replica that has since failed or been replaced. */
+  /** Whether it needs a home replica that has failed or been replaced. */
   public boolean hasLostHome() {
-    HomeTracker homes = cluster.homes();
-    return home != null
-        && transaction.home.needsHome()
-        && home != homes.findHome()
-        && !homes.getHoming().replicaId().isEmpty();
+    return transaction.getPlacement().hasLostHome(home);
   }
 
   public void abortBlockers() {
@@ -340,7 +338,7 @@ public final class HedgedExecution implements Attempt.Listener {
             session.getPinnedReplica() != null,
             transaction.contention.getMode(),
             transaction.runsAtReadCommitted(),
-            transaction.home.isAtHome(),
+            transaction.getPlacement().commitsInPlace(),
             Map.copyOf(transaction.getDetachedReadVersions()),
             !session.getLocks().getAdvisoryLocks().isEmpty());
     if (!finish && transaction.findFirstStart() == null) {
@@ -354,6 +352,7 @@ public final class HedgedExecution implements Attempt.Listener {
         batch.getOperations(),
         finish,
         new ReplicaRequest.LockUse(0, transaction.mayWaitForLocks(true)),
+        transaction.getPlacement().prepareRun(replica, transaction.hasStarted()),
         this);
   }
 

@@ -9,6 +9,7 @@ import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.model.ClusterErrors;
 import io.lazyrep.dispatcher.model.TransactionHistory;
+import io.lazyrep.dispatcher.plan.LeasePlacement;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
@@ -106,8 +107,9 @@ public final class TransactionReplay implements Attempt.Listener {
     }
     boolean isRequired = missesLockHolder(transaction, batch);
     boolean isUseful =
-        (hasChangedTable && !history.hasVolatileResult())
-            || (history.isBeforeSnapshot() && isOutdatedFor(batch));
+        !holdsLeasedLocks()
+            && ((hasChangedTable && !history.hasVolatileResult())
+                || (history.isBeforeSnapshot() && isOutdatedFor(batch)));
     if ((isRequired || isUseful) && Repeatability.canReplay(session, transaction)) {
       // DDL can also succeed on the old snapshot, so that is kept until the replay has matched.
       if (isRequired || history.isBeforeSnapshot() || !history.hasOnlyQueries()) {
@@ -118,6 +120,10 @@ public final class TransactionReplay implements Attempt.Listener {
     } else if (isRequired) {
       abortCallback.accept(ClusterErrors.STALE_LOCK_HOLDER);
     } else {
+      if (holdsLeasedLocks() && history.isBeforeSnapshot()) {
+        // The attempt has no snapshot yet, and takes it once the home has this version.
+        waits.raiseMinimumVersion(cluster.versions().getCommittedVersion());
+      }
       readyCallback.run();
     }
   }
@@ -154,6 +160,11 @@ public final class TransactionReplay implements Attempt.Listener {
     startReplay();
   }
 
+  /** A replay would release them. */
+  private boolean holdsLeasedLocks() {
+    return transaction.getAttempt().isUnderLease() && transaction.hasEffects();
+  }
+
   private boolean isOutdatedFor(Batch batch) {
     long requiredVersion =
         batch.takesSnapshot()
@@ -180,7 +191,8 @@ public final class TransactionReplay implements Attempt.Listener {
     if ((isMove || conflictCallback != null)
         && avoidedReplica == null
         && previous.isServing()
-        && transaction.home.findReplica(cluster, session) == null) {
+        && transaction.getPlacement().findReplica() == null
+        && !transaction.getPlacement().hasLostHome(null)) {
       // Another replica may return the same rows in another order.
       hedgedExecution.startOn(previous);
     } else {
@@ -245,6 +257,11 @@ public final class TransactionReplay implements Attempt.Listener {
         && RetryPolicy.isConflict(failure)) {
       cancel();
       conflictCallback.run();
+    } else if (completion.outcome() instanceof Outcome.LeaseRefused refused
+        && transaction.getPlacement() instanceof LeasePlacement lease) {
+      // The next check tries again.
+      lease.recordRefusal(source, refused.reason());
+      cancel();
     } else if (completion.outcome() instanceof Outcome.Aborted aborted) {
       // The next check tries again.
       hedgedExecution = null;

@@ -1,16 +1,22 @@
 package io.lazyrep.dispatcher.routing;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.core.certification.message.LockName;
+import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.lease.HomeRequest;
 import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.writeset.TransactionId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a transaction on one replica. */
@@ -29,6 +35,17 @@ public final class Attempt {
     void onDone(Attempt attempt, byte[] messages, Completion completion);
   }
 
+  /** Receives the one reply to {@link #submit}. */
+  public interface VerdictListener {
+    void onVerdict(Verdict verdict);
+
+    /** The home has not submitted the writeset, and never will. */
+    void onNotSubmitted(Outcome outcome);
+
+    /** No reply will come, and the writeset can still commit. */
+    void onHomeLost();
+  }
+
   /**
    * A later commit asks the replica, which may have ended the idle transaction for a timeout. An
    * earlier one is as if the finish had come first, and its writeset had been slow to arrive.
@@ -43,6 +60,16 @@ public final class Attempt {
   private @Nullable OfferedResponse offer;
   private @Nullable Completion preview;
   private long previewNanos;
+  private @Nullable VerdictListener verdictListener;
+
+  /** The replies that have arrived since {@link #holdReplies}. */
+  private @Nullable List<Runnable> heldReplies;
+
+  /** That of the lease under which it runs, or 0. */
+  private long epoch;
+
+  private boolean isCommittedAtHome;
+  private boolean awaitsLocalCommit;
   private long sentNanos;
   private long startVersion;
   private long requiredVersion;
@@ -123,6 +150,7 @@ public final class Attempt {
       List<Operation> operations,
       boolean finish,
       ReplicaRequest.LockUse lockUse,
+      @Nullable HomeRequest home,
       Listener runListener) {
     requiredVersion = start == null ? laterRequiredVersion : start.requiredVersion();
     if (start != null) {
@@ -131,6 +159,11 @@ public final class Attempt {
     }
     if (start != null || isReadCommitted) {
       startVersion = Math.max(startVersion, requiredVersion);
+    }
+    if (home != null) {
+      epoch = home.epoch();
+      isAtHome = true;
+      preview = null;
     }
     isFinishing = finish;
     Completion finished = preview;
@@ -144,7 +177,7 @@ public final class Attempt {
       return;
     }
     sendRequest(
-        new ReplicaRequest.Run(id, start, laterRequiredVersion, operations, finish, lockUse),
+        new ReplicaRequest.Run(id, start, laterRequiredVersion, operations, finish, lockUse, home),
         runListener);
   }
 
@@ -160,7 +193,7 @@ public final class Attempt {
         .execute(
             () -> {
               if (!hasEnded) {
-                deliverDone(new byte[0], finished);
+                deliverReply(() -> deliverDone(new byte[0], finished));
               }
             });
   }
@@ -168,7 +201,58 @@ public final class Attempt {
   /** Tells an attempt that awaits its verdict that it committed. */
   public void resolve(long version, Listener resolveListener) {
     requiredVersion = 0;
-    sendRequest(new ReplicaRequest.Resolve(id, version), resolveListener);
+    if (isCommittedAtHome) {
+      // The home has the verdict already, and replies unasked.
+      startRequest(resolveListener);
+    } else {
+      sendRequest(new ReplicaRequest.Resolve(id, version), resolveListener);
+    }
+  }
+
+  /** Has the home submit the writeset of an attempt under the lease. */
+  public void submit(
+      TransactionId transactionId, List<LockName> advisoryLocks, VerdictListener submitListener) {
+    verdictListener = submitListener;
+    requiredVersion = 0;
+    sentNanos = replica.getScheduler().getNanoTime();
+    sendIfOpen(new ReplicaRequest.Submit(id, transactionId, advisoryLocks));
+  }
+
+  public boolean isUnderLease() {
+    return epoch != 0;
+  }
+
+  /** Returns 0 unless it {@link #isUnderLease}. */
+  public long getEpoch() {
+    return epoch;
+  }
+
+  /** Delays the delivery of its replies until {@link #releaseReplies}. */
+  public void holdReplies() {
+    heldReplies = new ArrayList<>(1);
+  }
+
+  public void releaseReplies() {
+    List<Runnable> replies = heldReplies;
+    heldReplies = null;
+    if (replies != null) {
+      for (Runnable reply : replies) {
+        if (!hasEnded) {
+          reply.run();
+        }
+      }
+    }
+  }
+
+  /** Ends it as if its replica had aborted it with {@code error}. Held replies are dropped. */
+  public void fail(SqlError error) {
+    sendIfOpen(new ReplicaRequest.Abort(id));
+    heldReplies = null;
+    VerdictListener submitter = takeVerdictListener();
+    deliverDone(new byte[0], Completion.of(new Outcome.Aborted(error), 0));
+    if (submitter != null) {
+      guard.execute(submitter::onHomeLost);
+    }
   }
 
   public void acknowledge(int byteCount) {
@@ -242,12 +326,12 @@ public final class Attempt {
   }
 
   /**
-   * Sends a {@link ReplicaRequest.RollBack} with {@code version}. Runs {@code callback} once the
-   * replica has confirmed that or has failed, or after {@code timeout}.
+   * Sends a {@link ReplicaRequest.RollBack} with {@code version}. {@code callback} gets the outcome
+   * once the replica has confirmed that or has failed, or after {@code timeout}.
    */
-  public void rollBack(long version, Duration timeout, Runnable callback) {
+  public void rollBack(long version, Duration timeout, Consumer<Outcome> callback) {
     if (hasEnded) {
-      callback.run();
+      callback.accept(replica.createFailure().outcome());
       return;
     }
     Cancellable timer =
@@ -257,7 +341,7 @@ public final class Attempt {
                 timeout,
                 () -> {
                   abort();
-                  callback.run();
+                  callback.accept(replica.createFailure().outcome());
                 });
     requiredVersion = 0;
     sendRequest(
@@ -272,7 +356,7 @@ public final class Attempt {
           @Override
           public void onDone(Attempt attempt, byte[] messages, Completion completion) {
             timer.cancel();
-            callback.run();
+            callback.accept(completion.outcome());
           }
         });
   }
@@ -284,6 +368,7 @@ public final class Attempt {
     }
     sendIfOpen(new ReplicaRequest.Abort(id));
     takeListener();
+    takeVerdictListener();
     end();
     takeOfferedMemory().cancel();
   }
@@ -301,6 +386,25 @@ public final class Attempt {
     OfferedResponse taken = offer;
     offer = null;
     return taken == null ? () -> {} : taken;
+  }
+
+  void deliverReply(Runnable delivery) {
+    if (heldReplies == null) {
+      delivery.run();
+    } else {
+      heldReplies.add(delivery);
+    }
+  }
+
+  void deliverVerdict(Verdict verdict) {
+    VerdictListener submitter = takeVerdictListener();
+    isCommittedAtHome = verdict instanceof Verdict.Committed;
+    if (!isCommittedAtHome || !awaitsLocalCommit) {
+      end();
+    }
+    if (submitter != null) {
+      guard.execute(() -> submitter.onVerdict(verdict));
+    }
   }
 
   void deliverOffer(OfferedResponse offered) {
@@ -337,6 +441,9 @@ public final class Attempt {
 
   void deliverDone(byte[] messages, Completion completion) {
     Listener receiver = takeListener();
+    VerdictListener submitter = takeVerdictListener();
+    awaitsLocalCommit =
+        completion.outcome() instanceof Outcome.Finished finished && finished.awaitsVerdict();
     hasFailedRun = completion.outcome() instanceof Outcome.Failed;
     if (!continuesAfter(completion.outcome())) {
       end();
@@ -350,6 +457,8 @@ public final class Attempt {
     }
     if (receiver != null) {
       guard.execute(() -> receiver.onDone(this, messages, completion));
+    } else if (submitter != null) {
+      guard.execute(() -> submitter.onNotSubmitted(completion.outcome()));
     }
     takeOfferedMemory().cancel();
   }
@@ -358,6 +467,9 @@ public final class Attempt {
     if (outcome instanceof Outcome.Finished finished) {
       return finished.awaitsVerdict() || (isAtHome && finished.writeset() != null);
     }
+    if (outcome instanceof Outcome.LeaseRefused refused) {
+      return refused.reason() == Outcome.LeaseRefused.Reason.OUTDATED_ANALYSIS;
+    }
     if (outcome instanceof Outcome.Failed) {
       return !isFinishing;
     }
@@ -365,12 +477,16 @@ public final class Attempt {
   }
 
   private void sendRequest(ReplicaRequest request, Listener requestListener) {
+    startRequest(requestListener);
+    replica.send(request);
+  }
+
+  private void startRequest(Listener requestListener) {
     if (hasEnded || listener != null) {
       throw new IllegalStateException("attempt " + id + " has ended or has a request in flight");
     }
     listener = requestListener;
     sentNanos = replica.onRequestStarted();
-    replica.send(request);
   }
 
   private void sendIfOpen(ReplicaRequest request) {
@@ -385,6 +501,12 @@ public final class Attempt {
       listener = null;
       replica.onRequestEnded();
     }
+    return current;
+  }
+
+  private @Nullable VerdictListener takeVerdictListener() {
+    VerdictListener current = verdictListener;
+    verdictListener = null;
     return current;
   }
 

@@ -4,15 +4,15 @@ import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.Homing;
 import io.lazyrep.core.runtime.Cancellable;
-import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.dispatcher.barrier.BarrierBatcher;
+import io.lazyrep.dispatcher.barrier.CommitRates;
+import io.lazyrep.dispatcher.model.LoopContext;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,26 +20,12 @@ import org.jspecify.annotations.Nullable;
  * What one event loop knows of the home replica. It sends the claims of its transactions to the
  * certifier leader, renews them while they are in use, and proposes a successor for a failed home.
  */
-public final class HomeTracker {
+public final class HomeTracker extends HomeLocator {
   /** A quarter of the leader's lease. */
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
 
-  /** A home that trails the commits by more than this gives way to a healthy replica. */
-  private static final long MAX_LAG_NANOS = 2_000_000_000L;
-
-  /** The limit for a home that applies nothing. Its writers then commit elsewhere within 2 s. */
-  private static final long MAX_APPLY_STALL_NANOS = 1_400_000_000L;
-
-  /** What one replica can certainly execute. */
-  private static final double MAX_HOME_COMMITS_PER_SECOND = 3000;
-
-  private final Scheduler scheduler;
   private final CertifierClient certifier;
   private final BarrierBatcher barriers;
-  private final ReplicaPool replicas;
-  private final boolean isEnabled;
-  private final long replicaTimeoutNanos;
-  private final long startNanos;
 
   /** The tables of each open transaction that has claimed the home. */
   private final Set<Set<String>> openClaims = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -59,24 +45,19 @@ public final class HomeTracker {
 
   /** Nothing is homed unless {@code isEnabled}. */
   public HomeTracker(
-      Scheduler scheduler,
+      LoopContext loop,
       CertifierClient certifier,
       BarrierBatcher barriers,
       ReplicaPool replicas,
-      boolean isEnabled,
-      long replicaTimeoutNanos) {
-    this.scheduler = scheduler;
+      boolean isEnabled) {
+    super(loop, replicas, isEnabled);
     this.certifier = certifier;
     this.barriers = barriers;
-    this.replicas = replicas;
-    this.isEnabled = isEnabled;
-    this.replicaTimeoutNanos = replicaTimeoutNanos;
-    startNanos = scheduler.getNanoTime();
   }
 
-  /** Whether the engine has row locks and READ COMMITTED. */
-  public boolean isEnabled() {
-    return isEnabled;
+  @Override
+  public String getHomeId() {
+    return getHoming().replicaId();
   }
 
   /** The state of the latest barrier. */
@@ -84,24 +65,9 @@ public final class HomeTracker {
     return barriers.getHoming();
   }
 
-  /** Returns null if there is no home, or if it has failed. */
-  public @Nullable ReplicaConnection findHome() {
-    ReplicaConnection home = replicas.find(getHoming().replicaId());
-    return home == null || hasFailed(home) ? null : home;
-  }
-
-  /**
-   * Returns the home, or if there is none and {@code expectsClaim} the one that a claim would name.
-   */
-  public Optional<String> findLikelyHomeId(boolean expectsClaim) {
-    ReplicaConnection home = findHome();
-    return Optional.ofNullable(home == null && expectsClaim ? findHealthy() : home)
-        .map(ReplicaConnection::getId);
-  }
-
   /** Whether conflicts alone may home {@code tables}, whose writers could be all of the traffic. */
   public boolean hasCapacityFor(Collection<String> tables) {
-    return barriers.getCommitsPerSecond() <= MAX_HOME_COMMITS_PER_SECOND
+    return barriers.getRates().getCommitsPerSecond() <= CommitRates.MAX_HOME_COMMITS_PER_SECOND
         || tables.stream().allMatch(getHoming()::includes);
   }
 
@@ -178,43 +144,12 @@ public final class HomeTracker {
         result -> callback.run());
   }
 
-  /** Otherwise it is the first healthy replica, which routing prefers too. */
   private String chooseCandidate(@Nullable ReplicaConnection currentReplica) {
     ReplicaConnection lastHome = replicas.find(lastHomeId);
     if (lastHome != null && !hasFailed(lastHome)) {
       return lastHomeId;
-    } else if (currentReplica != null && !hasFailed(currentReplica)) {
-      return currentReplica.getId();
     }
-    ReplicaConnection healthy = findHealthy();
-    return healthy != null
-        ? healthy.getId()
-        : replicas.listServing().stream()
-            .filter(replica -> !hasFailed(replica))
-            .map(ReplicaConnection::getId)
-            .findFirst()
-            .orElse(getHoming().replicaId());
-  }
-
-  private @Nullable ReplicaConnection findHealthy() {
-    long nowNanos = scheduler.getNanoTime();
-    return replicas.listServing().stream()
-        .filter(replica -> replica.isHealthy(nowNanos) && !replica.isReserved())
-        .findFirst()
-        .orElse(null);
-  }
-
-  /** A change of the home aborts lock holders, so a short silence or lag is no failure. */
-  private boolean hasFailed(ReplicaConnection replica) {
-    long nowNanos = scheduler.getNanoTime();
-    if (!replica.isServing() && !replica.keepsHome()) {
-      // The links of a new loop may not be open yet.
-      return nowNanos - startNanos > replicaTimeoutNanos;
-    }
-    boolean isBehind =
-        replica.getLagNanos() > MAX_LAG_NANOS
-            || replica.getApplyStallNanos() > MAX_APPLY_STALL_NANOS;
-    return replica.getOverdueNanos(nowNanos) > replicaTimeoutNanos
-        || ((isBehind || !replica.hasLeaderContact()) && findHealthy() != null);
+    ReplicaConnection successor = chooseSuccessor(currentReplica);
+    return successor == null ? getHomeId() : successor.getId();
   }
 }

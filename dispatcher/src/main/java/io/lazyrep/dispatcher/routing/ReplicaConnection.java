@@ -15,6 +15,7 @@ import io.lazyrep.dispatcher.model.ClusterErrors;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private final Scheduler scheduler;
   private final CommitHistory history;
   private final Runnable servingListener;
+  private final BiConsumer<ReplicaConnection, ReplicaResponse.DrainRequested> drainListener;
   private final Long2ObjectOpenHashMap<Attempt> attempts = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectOpenHashMap<Consumer<ReplicaResponse>> lookups =
       new Long2ObjectOpenHashMap<>();
@@ -64,6 +66,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private boolean hasOpenImage;
   private boolean hasLeaderContact;
   private long oldestSnapshotVersion = Long.MAX_VALUE;
+  private long linkOpenNanos;
   private long servingSinceNanos;
   private long appliedVersion;
   private long schemaVersion;
@@ -83,12 +86,14 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
       long historyId,
       Scheduler scheduler,
       CommitHistory history,
-      Runnable servingListener) {
+      Runnable servingListener,
+      BiConsumer<ReplicaConnection, ReplicaResponse.DrainRequested> drainListener) {
     this.id = id;
     this.historyId = historyId;
     this.scheduler = scheduler;
     this.history = history;
     this.servingListener = servingListener;
+    this.drainListener = drainListener;
   }
 
   /** The abort of a transaction whose replica no longer answers. */
@@ -125,6 +130,11 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   /** Whether it has served without interruption since {@code timeNanos}, and so was not rebuilt. */
   public boolean hasServedSince(long timeNanos) {
     return isServing && timeNanos - servingSinceNanos >= 0;
+  }
+
+  /** Whether its link has been open since {@code timeNanos}, so that it has not restarted. */
+  boolean hasLinkSince(long timeNanos) {
+    return link != null && timeNanos - linkOpenNanos >= 0;
   }
 
   public long getAppliedVersion() {
@@ -287,6 +297,14 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     inFlightCount--;
   }
 
+  void failAttemptsBefore(long epoch) {
+    for (Attempt attempt : List.copyOf(attempts.values())) {
+      if (attempt.isUnderLease() && attempt.getEpoch() < epoch) {
+        attempt.fail(ClusterErrors.HOME_CHANGED);
+      }
+    }
+  }
+
   void removeAttempt(long attemptId) {
     attempts.remove(attemptId);
   }
@@ -294,6 +312,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   @Override
   public void onOpen(Link<ReplicaRequest> openedLink) {
     link = openedLink;
+    linkOpenNanos = scheduler.getNanoTime();
     silentCheckCount = 0;
     lastMessageNanos = scheduler.getNanoTime();
   }
@@ -307,30 +326,40 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
       schemaVersion = done.schemaVersion();
       Attempt attempt = attempts.get(done.attemptId());
       if (attempt != null) {
-        attempt.deliverDone(done.messages(), done.completion());
+        attempt.deliverReply(() -> attempt.deliverDone(done.messages(), done.completion()));
       }
     } else if (message instanceof ReplicaResponse.Heartbeat heartbeat) {
       onHeartbeat(heartbeat);
     } else if (message instanceof ReplicaResponse.Output output) {
       Attempt attempt = attempts.get(output.attemptId());
       if (attempt != null) {
-        attempt.deliverOutput(output.messages());
+        attempt.deliverReply(() -> attempt.deliverOutput(output.messages()));
       }
     } else if (message instanceof ReplicaResponse.Offer offer) {
       Attempt attempt = attempts.get(offer.attemptId());
       if (attempt != null) {
-        attempt.deliverOffer(new OfferedResponse(scheduler, offer.byteCount()));
+        attempt.deliverReply(
+            () -> attempt.deliverOffer(new OfferedResponse(scheduler, offer.byteCount())));
       }
     } else if (message instanceof ReplicaResponse.LockCalled lockCalled) {
       Attempt attempt = attempts.get(lockCalled.attemptId());
       if (attempt != null) {
-        attempt.deliverLockCall(lockCalled.call());
+        attempt.deliverReply(() -> attempt.deliverLockCall(lockCalled.call()));
       }
     } else if (message instanceof ReplicaResponse.Queued queued) {
       Attempt attempt = attempts.get(queued.attemptId());
       if (attempt != null) {
         attempt.deliverQueued(queued.awaitsLock());
       }
+    } else if (message instanceof ReplicaResponse.Decided decided) {
+      Attempt attempt = attempts.get(decided.attemptId());
+      if (attempt != null) {
+        attempt.deliverVerdict(decided.verdict());
+      }
+    } else if (message instanceof ReplicaResponse.DrainRequested drain) {
+      drainListener.accept(this, drain);
+    } else if (message instanceof ReplicaResponse.HomeNamed named) {
+      completeLookup(named.requestId(), message);
     } else if (message instanceof ReplicaResponse.Analyzed analyzed) {
       completeLookup(analyzed.requestId(), message);
     } else if (message instanceof ReplicaResponse.TablesResolved resolved) {
@@ -351,7 +380,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     disconnect();
     lookups.clear();
     for (Attempt attempt : List.copyOf(attempts.values())) {
-      attempt.deliverDone(new byte[0], createFailure());
+      attempt.fail(createFailureError());
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
@@ -62,6 +63,8 @@ public final class ReplicaPool {
 
   private boolean hasOneReplicaPerHost;
   private int rotation;
+  private BiConsumer<ReplicaConnection, ReplicaResponse.DrainRequested> drainListener =
+      (home, request) -> {};
   private volatile boolean hasServingReplica;
 
   /** Uses only replicas whose versions belong to the history {@code historyId}. */
@@ -256,10 +259,24 @@ public final class ReplicaPool {
     return lookup;
   }
 
+  void setDrainListener(BiConsumer<ReplicaConnection, ReplicaResponse.DrainRequested> listener) {
+    drainListener = listener;
+  }
+
+  /** Ends the attempts under the lease of an epoch before {@code epoch}. */
+  void failAttemptsBefore(long epoch) {
+    List.copyOf(connections.keySet()).forEach(connection -> connection.failAttemptsBefore(epoch));
+  }
+
   private ReplicaConnection connect(String replicaId) {
     ReplicaConnection connection =
         new ReplicaConnection(
-            replicaId, historyId, reactor, history, () -> hasServingReplica = true);
+            replicaId,
+            historyId,
+            reactor,
+            history,
+            () -> hasServingReplica = true,
+            (home, request) -> drainListener.accept(home, request));
     connections.put(connection, reactor.connect(ReplicaRequest.PROTOCOL, replicaId, connection));
     return connection;
   }

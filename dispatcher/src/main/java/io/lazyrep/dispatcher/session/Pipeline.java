@@ -15,7 +15,6 @@ import io.lazyrep.dispatcher.model.ClusterErrors;
 import io.lazyrep.dispatcher.model.DispatcherMetrics;
 import io.lazyrep.dispatcher.model.ResultListener;
 import io.lazyrep.dispatcher.plan.ReadCommitted;
-import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.session.PipelineState.AwaitingReply;
 import io.lazyrep.dispatcher.session.PipelineState.ChangingIndex;
@@ -25,7 +24,6 @@ import io.lazyrep.dispatcher.session.PipelineState.Simple;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.ReadAddresses;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
-import io.lazyrep.dispatcher.transaction.HolderRollback;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import io.lazyrep.pgwire.BackendMessages;
@@ -230,14 +228,29 @@ final class Pipeline implements ResultListener {
         null);
   }
 
-  /** Rolls back, and waits for the release of its locks. The batch must be empty. */
+  /**
+   * Rolls back, and waits for the release of its locks. If those were lost earlier, and the client
+   * does not know that yet, it gets an error instead of {@code next}. The batch must be empty.
+   */
   void rollBack(Runnable next) {
     Runnable end = () -> endTransaction(DispatcherMetrics.TransactionOutcome.ROLLED_BACK, next);
-    if (transaction.findLockHolder() == null) {
+    if (!transaction.needsRollback()) {
       end.run();
-    } else {
-      awaitRelease(callback -> HolderRollback.start(cluster, transaction, callback), end);
+      return;
     }
+    transitionTo(Simple.RELEASING_LOCKS);
+    transaction
+        .getPlacement()
+        .rollBack(
+            loss ->
+                endWait(
+                    loss.isEmpty() || transaction.hasReportedAbort()
+                        ? end
+                        : () ->
+                            reportFailure(
+                                loss.get().sqlState(),
+                                ClusterErrors.encodeError(loss.get()),
+                                true)));
   }
 
   /** Fails with {@code error} if the operations so far succeed. */
@@ -330,8 +343,8 @@ final class Pipeline implements ResultListener {
       awaiting.request().cancel();
     } else if (previous instanceof ChangingIndex changing) {
       changing.coordinator().cancel();
-    } else if (previous == Simple.READY && transaction.findLockHolder() != null) {
-      HolderRollback.start(cluster, transaction, Pipeline::doNothing);
+    } else if (previous == Simple.READY && transaction.needsRollback()) {
+      transaction.getPlacement().rollBack(loss -> {});
     }
     transaction.abortAttempt();
     context.reset();
@@ -412,6 +425,7 @@ final class Pipeline implements ResultListener {
   private void reportFailure(String sqlState, byte[] errorResponse, boolean isCommitFailure) {
     transitionTo(Simple.READY);
     if (sqlState.equals(SqlError.SERIALIZATION_FAILURE)) {
+      transaction.markAbortReported();
       cluster
           .metrics()
           .recordConflict(transaction.meter.takeConflictTable(errorResponse, cluster.versions()));
@@ -423,13 +437,15 @@ final class Pipeline implements ResultListener {
     }
     DispatcherMetrics.TransactionOutcome outcome =
         DispatcherMetrics.TransactionOutcome.ofError(sqlState);
-    Attempt holder = transaction.findLockHolder();
-    if (holder == null || holder.hasFailedRun() || isCommitFailure || transaction.canRecover()) {
+    if (!transaction.needsRollback()
+        || transaction.getAttempt().hasFailedRun()
+        || isCommitFailure
+        || transaction.canRecover()) {
       failTransaction(outcome, isCommitFailure);
     } else {
       // The engine has not seen the error, so the locks are still held.
       awaitRelease(
-          callback -> HolderRollback.start(cluster, transaction, callback),
+          callback -> transaction.getPlacement().rollBack(loss -> callback.run()),
           () -> failTransaction(outcome, false));
     }
   }

@@ -21,7 +21,9 @@ import io.lazyrep.dispatcher.model.DispatcherMetrics;
 import io.lazyrep.dispatcher.model.LoopContext;
 import io.lazyrep.dispatcher.model.Watchdog;
 import io.lazyrep.dispatcher.routing.AdmissionControl;
+import io.lazyrep.dispatcher.routing.HomeLocator;
 import io.lazyrep.dispatcher.routing.HomeTracker;
+import io.lazyrep.dispatcher.routing.LeaseTracker;
 import io.lazyrep.dispatcher.routing.ReplicaPool;
 import java.util.Random;
 
@@ -32,7 +34,7 @@ public record ClusterAccess(
     VersionVector versions,
     BarrierBatcher barriers,
     ReplicaPool replicas,
-    HomeTracker homes,
+    HomeLocator homes,
     AnalysisCache analyses,
     AdmissionControl admission,
     ContentionControl contention,
@@ -59,6 +61,7 @@ public record ClusterAccess(
     LoopContext loop =
         new LoopContext(
             reactor, new Random(issuer), Timeouts.of(config), metrics, new Watchdog(reactor));
+    boolean hasRowLocks = config.engine() == EngineKind.POSTGRES;
     ClusterAccess access =
         new ClusterAccess(
             loop,
@@ -66,13 +69,9 @@ public record ClusterAccess(
             versions,
             barriers,
             replicas,
-            new HomeTracker(
-                reactor,
-                certifier,
-                barriers,
-                replicas,
-                config.engine() == EngineKind.POSTGRES,
-                loop.timeouts().replicaNanos()),
+            config.get(DispatcherSettings.HOME_LEASE)
+                ? new LeaseTracker(loop, barriers, replicas, hasRowLocks)
+                : new HomeTracker(loop, certifier, barriers, replicas, hasRowLocks),
             new AnalysisCache(reactor, replicas, versions),
             new AdmissionControl(
                 reactor,

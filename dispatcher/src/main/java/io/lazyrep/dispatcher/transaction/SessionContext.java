@@ -15,6 +15,7 @@ import io.lazyrep.dispatcher.freshness.SessionAnalyses;
 import io.lazyrep.dispatcher.freshness.ShapeProfile;
 import io.lazyrep.dispatcher.lock.SessionLocks;
 import io.lazyrep.dispatcher.model.Batch;
+import io.lazyrep.dispatcher.model.ClusterErrors;
 import io.lazyrep.dispatcher.model.LocalState;
 import io.lazyrep.dispatcher.model.ReportedParameters;
 import io.lazyrep.dispatcher.model.SessionGuard;
@@ -239,6 +240,12 @@ public final class SessionContext implements SessionAnalyses.NameContext {
     endTransaction(true);
   }
 
+  /** Ends the session after its statement, and returns the error of that statement. */
+  public SqlError recordLoss(String reason) {
+    fatalError = createLossError(reason);
+    return ClusterErrors.createConflict("the loss of the session's state", fatalError.message());
+  }
+
   public static SqlError createLossError(String reason) {
     return SqlError.of("57P02", "terminating the session: " + reason);
   }
@@ -302,17 +309,24 @@ public final class SessionContext implements SessionAnalyses.NameContext {
     return pinnedReplica;
   }
 
+  /** Returns the replica that temporary objects or {@code lazyrep.replica} fix, or null. */
+  public @Nullable ReplicaConnection findFixedReplica() {
+    return pinnedReplica != null
+        ? pinnedReplica
+        : cluster.replicas().find(getSetting(TrackedSetting.REPLICA));
+  }
+
   /** Whether neither temporary objects nor {@code lazyrep.replica} fix its replica. */
   public boolean canChangeReplica() {
     return pinnedReplica == null && getSetting(TrackedSetting.REPLICA).isEmpty();
   }
 
   /** Makes its next interactive transaction start at home, because this one could not move. */
-  void setHomePreference() {
+  public void setHomePreference() {
     prefersHome = true;
   }
 
-  boolean takeHomePreference() {
+  public boolean takeHomePreference() {
     boolean preferred = prefersHome;
     prefersHome = false;
     return preferred;

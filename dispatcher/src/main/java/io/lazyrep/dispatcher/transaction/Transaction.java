@@ -13,6 +13,7 @@ import io.lazyrep.dispatcher.model.DispatcherMetrics;
 import io.lazyrep.dispatcher.model.LocalState;
 import io.lazyrep.dispatcher.model.TransactionHistory;
 import io.lazyrep.dispatcher.routing.Attempt;
+import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.statement.FenceReferences;
 import io.lazyrep.dispatcher.statement.Identifiers;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
@@ -73,6 +74,7 @@ public final class Transaction {
   private @Nullable Boolean isReadCommitted;
   private @Nullable Boolean inheritedReadCommitted;
   private boolean hasExternalResult;
+  private boolean hasReportedAbort;
   private boolean isDetachedRead;
   private DispatcherMetrics.@Nullable TransactionOutcome failure;
   private @Nullable TransactionId revealedId;
@@ -118,7 +120,9 @@ public final class Transaction {
   /** The time that its completed Runs took. */
   private long runNanos;
 
-  public final HomeRouting home = new HomeRouting();
+  /** Present from its first batch on. */
+  private @Nullable HomePlacement placement;
+
   public final ContentionState contention = new ContentionState();
   public final TransactionMeter meter = new TransactionMeter();
 
@@ -321,6 +325,7 @@ public final class Transaction {
   public @Nullable Attempt findLockHolder() {
     return hasEffects
             && attempt != null
+            && !attempt.isUnderLease()
             && (attempt.isAtHome() || hasExplicitLock)
             && !attempt.hasEnded()
         ? attempt
@@ -383,6 +388,47 @@ public final class Transaction {
     getAttempt().abort();
     attempt = replacement;
     freshness = newFreshness;
+  }
+
+  /** Returns null before its first batch. */
+  public @Nullable HomePlacement findPlacement() {
+    return placement;
+  }
+
+  public HomePlacement getPlacement() {
+    return Objects.requireNonNull(placement);
+  }
+
+  public void setPlacement(HomePlacement newPlacement) {
+    placement = newPlacement;
+  }
+
+  /** See {@link HomePlacement#needsRollback}. */
+  public boolean needsRollback() {
+    return placement != null && placement.needsRollback();
+  }
+
+  /** Returns the replica that it, or else {@code session}, would have to leave for a new home. */
+  public @Nullable ReplicaConnection findCurrentReplica(SessionContext session) {
+    if (attempt != null) {
+      return attempt.getReplica();
+    }
+    ReplicaConnection fixed = session.findFixedReplica();
+    return fixed != null ? fixed : session.getPreferredReplica();
+  }
+
+  /** Whether its attempt has written, locked or changed anything. */
+  public boolean hasEffects() {
+    return hasEffects;
+  }
+
+  /** Whether the client has got 40001 for it. */
+  public boolean hasReportedAbort() {
+    return hasReportedAbort;
+  }
+
+  public void markAbortReported() {
+    hasReportedAbort = true;
   }
 
   /** The argument of {@link #abort}, or null. */
@@ -475,7 +521,9 @@ public final class Transaction {
     if (attempt != null) {
       attempt.abort();
     }
-    home.release();
+    if (placement != null) {
+      placement.release();
+    }
     if (freshness != null) {
       freshness.recordEnd();
     }

@@ -2,6 +2,7 @@ package io.lazyrep.dispatcher.session;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
@@ -59,6 +60,9 @@ final class FakeAttempt {
   private int remainingRowCount;
   private int copiedByteCount;
   private boolean isCopying;
+  private boolean isUnderLease;
+  private boolean locksRows;
+  private Writeset finishedWriteset;
   private boolean isBlocked;
   private boolean awaitsLock;
   private String localLockTimeout = "";
@@ -79,6 +83,7 @@ final class FakeAttempt {
 
   void startRun(ReplicaRequest.Run newRun) {
     run = newRun;
+    isUnderLease |= newRun.home() != null;
     operationIndex = 0;
     proceed();
   }
@@ -140,6 +145,15 @@ final class FakeAttempt {
             WireFormat.toBytes(buffer -> BackendMessages.writeError(buffer, error))));
   }
 
+  Command.Certify createCertify(ReplicaRequest.Submit submit) {
+    return new Command.Certify(
+        submit.transactionId(), finishedWriteset, start.session(), submit.advisoryLocks());
+  }
+
+  boolean awaitsLocalCommit() {
+    return createsTemporaryTable;
+  }
+
   void resolve() {
     replica.localCommitCount++;
     complete(new Outcome.Finished(null, null, true, false));
@@ -150,7 +164,8 @@ final class FakeAttempt {
     if (!run.finish()) {
       return isCopying
           ? new Outcome.CopyIn()
-          : new Outcome.Open(hasWriteset || !settings.isEmpty() || createsTemporaryTable);
+          : new Outcome.Open(
+              hasWriteset || locksRows || !settings.isEmpty() || createsTemporaryTable);
     }
     List<TableAccess> tables =
         writtenTables.stream()
@@ -167,6 +182,7 @@ final class FakeAttempt {
         hasWriteset
             ? new Writeset(snapshotVersion, false, tables, notifications, new byte[1])
             : null;
+    finishedWriteset = writeset;
     return new Outcome.Finished(
         writeset,
         settings.isEmpty() ? null : settings,
@@ -177,7 +193,8 @@ final class FakeAttempt {
   private void complete(Outcome outcome) {
     boolean awaitsVerdict =
         outcome instanceof Outcome.Finished finished
-            && (finished.awaitsVerdict() || (start.isAtHome() && finished.writeset() != null));
+            && (finished.awaitsVerdict()
+                || ((start.isAtHome() || isUnderLease) && finished.writeset() != null));
     if ((run == null || run.finish()) && !awaitsVerdict) {
       replica.attempts.remove(id);
     }
@@ -288,7 +305,11 @@ final class FakeAttempt {
                             start.state().settings().getOrDefault("statement_timeout", ""),
                             start.state().settings().getOrDefault("transaction_timeout", "")))));
       }
-      default -> writeRow(Long.toString(snapshotVersion));
+      default -> {
+        // A function of this name locks a row.
+        locksRows |= List.of(words).contains("FOR") || List.of(words).contains("locker");
+        writeRow(Long.toString(snapshotVersion));
+      }
     }
   }
 

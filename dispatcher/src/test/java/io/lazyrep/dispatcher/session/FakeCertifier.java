@@ -12,6 +12,8 @@ import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.certification.message.SkippedVersions;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.lease.HomeOrigin;
+import io.lazyrep.core.lease.Lease;
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.LogPosition;
@@ -19,12 +21,14 @@ import io.lazyrep.core.writeset.Notification;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.dispatcher.commit.Submission;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -36,6 +40,7 @@ import java.util.stream.Stream;
 /** A certifier group in which writesets conflict when they share a table. */
 final class FakeCertifier implements CertifierClient {
   Homing homing = Homing.NONE;
+  Lease lease = Lease.NONE;
 
   private record Owner(SessionId session, LockName name, boolean shared) {}
 
@@ -90,6 +95,25 @@ final class FakeCertifier implements CertifierClient {
     pauseEndNanos = scheduler.getNanoTime() + duration.toNanos();
   }
 
+  /** Starts the next epoch. */
+  void nameHome(String replicaId) {
+    lease = new Lease(lease.epoch() + 1, replicaId, lease.tables(), TableSet.NONE);
+  }
+
+  void setLeasedTables(TableSet tables, TableSet briefTables) {
+    lease = new Lease(lease.epoch(), lease.homeId(), tables, briefTables);
+  }
+
+  /** Decides a writeset that the home has submitted. */
+  Verdict certifyAtHome(long epoch, Command.Certify command) {
+    return verdicts.computeIfAbsent(
+        command.id(),
+        id ->
+            epoch == lease.epoch()
+                ? decide(command.writeset(), command.session(), command.requiredLocks())
+                : createAbort(Verdict.Cause.EPOCH_ENDED, ""));
+  }
+
   void revokeLocks() {
     owners.clear();
   }
@@ -108,7 +132,8 @@ final class FakeCertifier implements CertifierClient {
     return answer(
         () ->
             new Barrier(committedVersion, schemaVersion, Map.copyOf(tableVersions))
-                .withHoming(homing),
+                .withHoming(homing)
+                .withLease(lease),
         callback);
   }
 
@@ -128,8 +153,14 @@ final class FakeCertifier implements CertifierClient {
                                 && command.writeset().tables().stream()
                                     .anyMatch(access -> homing.includes(access.table()))
                             ? createAbort(Verdict.Cause.CONFLICT, "")
-                            : decide(
-                                command.writeset(), command.session(), command.requiredLocks())),
+                            : findLeasedTable(command.writeset()).isPresent()
+                                ? createAbort(
+                                    Verdict.Cause.LEASED,
+                                    findLeasedTable(command.writeset()).orElseThrow())
+                                : decide(
+                                    command.writeset(),
+                                    command.session(),
+                                    command.requiredLocks())),
             losesVerdicts ? verdict -> {} : callback);
     return () -> {
       reply.cancel();
@@ -254,6 +285,13 @@ final class FakeCertifier implements CertifierClient {
     writeset.tables().forEach(access -> tableVersions.put(access.table(), version));
     List.copyOf(listeners).forEach(listener -> listener.accept(version, writeset.notifications()));
     return new Verdict.Committed(version);
+  }
+
+  private Optional<String> findLeasedTable(Writeset writeset) {
+    return writeset.tables().stream()
+        .map(TableAccess::table)
+        .filter(lease.tables()::contains)
+        .findFirst();
   }
 
   private boolean isFenced(String table, SessionId writer) {

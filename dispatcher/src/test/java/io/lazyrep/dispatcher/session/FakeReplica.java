@@ -34,6 +34,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
   private Link<ReplicaResponse> link;
 
   final SimulatedReactor reactor;
+  final FakeHome home;
   final Map<Long, FakeAttempt> attempts = new HashMap<>();
   final List<ReplicaRequest> requests = new ArrayList<>();
   final List<String> executedStatements = new ArrayList<>();
@@ -41,6 +42,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
   boolean isEngineStalled;
 
   boolean isFull;
+  boolean reportsPlainReads;
   long idleDelayNanos;
 
   boolean hasOpenImage;
@@ -49,6 +51,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
   FakeReplica(SimulatedReactor reactor, FakeCertifier certifier) {
     this.reactor = reactor;
     this.certifier = certifier;
+    home = new FakeHome(this, certifier);
     reactor.serve(ReplicaRequest.PROTOCOL, () -> this);
     reactor.scheduleRepeating(ReplicaResponse.HEARTBEAT_INTERVAL, this::sendHeartbeat);
   }
@@ -82,6 +85,9 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
   @Override
   public void onMessage(Link<ReplicaResponse> source, ReplicaRequest request) {
     requests.add(request);
+    if (home.handleRequest(source, request)) {
+      return;
+    }
     if (request instanceof ReplicaRequest.Run run) {
       attempts
           .computeIfAbsent(run.attemptId(), id -> new FakeAttempt(this, source, id, run.start()))
@@ -112,6 +118,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
     } else if (request instanceof ReplicaRequest.Analyze analyze) {
       String[] words = analyze.statement().text().strip().split(" ", -1);
       String table = words.length < 2 ? "function" : words[1];
+      boolean isPlainRead = reportsPlainReads && words[0].equals("SELECT") && words.length == 2;
       source.send(
           new ReplicaResponse.Analyzed(
               analyze.requestId(),
@@ -119,7 +126,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
                   ? Analysis.UNKNOWN
                   : new Analysis(
                       List.of("public." + table),
-                      false,
+                      isPlainRead,
                       false,
                       true,
                       table.equals("orders") ? ORDER_KEYS : List.of(),

@@ -1,16 +1,16 @@
-package io.lazyrep.dispatcher.transaction;
+package io.lazyrep.dispatcher.plan;
 
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.routing.Attempt;
+import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import java.time.Duration;
-import java.util.Objects;
 
 /**
  * Rolls back a lock holder with the version of a new barrier. At READ COMMITTED, the next holder's
  * routine or message continues without a barrier of its own, and must see what the client has
  * committed on other connections under the lock.
  */
-public final class HolderRollback {
+final class HolderRollback {
   private final ClusterAccess cluster;
   private final Attempt holder;
   private final Runnable callback;
@@ -24,12 +24,11 @@ public final class HolderRollback {
   }
 
   /**
-   * {@link Transaction#findLockHolder} must return an attempt without a request in flight. {@code
-   * callback} runs once, also if the certifiers or the replica do not reply.
+   * {@code holder} must be without a request in flight. {@code callback} runs once, also if the
+   * certifiers or the replica do not reply.
    */
-  public static void start(ClusterAccess cluster, Transaction transaction, Runnable callback) {
-    new HolderRollback(cluster, Objects.requireNonNull(transaction.findLockHolder()), callback)
-        .awaitBarrier();
+  static void start(ClusterAccess cluster, Attempt holder, Runnable callback) {
+    new HolderRollback(cluster, holder, callback).awaitBarrier();
   }
 
   private void awaitBarrier() {
@@ -47,6 +46,7 @@ public final class HolderRollback {
     timer.cancel();
     barrier.cancel();
     holder.setSubmitted(false);
-    holder.rollBack(version, Duration.ofNanos(cluster.timeouts().replicaNanos()), callback);
+    holder.rollBack(
+        version, Duration.ofNanos(cluster.timeouts().replicaNanos()), outcome -> callback.run());
   }
 }

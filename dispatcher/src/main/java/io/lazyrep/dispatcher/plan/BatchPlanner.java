@@ -1,0 +1,172 @@
+package io.lazyrep.dispatcher.plan;
+
+import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.lease.TableSet;
+import io.lazyrep.core.runtime.InjectedFault;
+import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.sql.StatementKind;
+import java.util.List;
+
+/** Derives the {@link BatchPlan} of a batch. It reads only its arguments, and changes nothing. */
+final class BatchPlanner {
+  /**
+   * What is known of one statement.
+   *
+   * @param analysis one with tables only if that describes the statement in its transaction
+   * @param locksRows whether it is known to lock rows, also through a view or a function
+   */
+  record StatementFacts(ParsedStatement statement, Analysis analysis, boolean locksRows) {}
+
+  /**
+   * What is known of a batch.
+   *
+   * @param hasSeveralExecutions also holds for repetitions of one statement
+   * @param resumesEarlierWork whether it commits or continues a portal, and so can run what an
+   *     earlier batch has deferred
+   * @param finish whether it commits
+   */
+  record BatchFacts(
+      List<StatementFacts> statements,
+      boolean hasSeveralExecutions,
+      boolean resumesEarlierWork,
+      boolean finish) {}
+
+  /**
+   * The state of its transaction.
+   *
+   * @param earlier the merged plans of its earlier batches
+   * @param hasRowLocks false if the engine's row locks need no home
+   * @param isContended whether it, or the transactions that begin like it, keep losing conflicts
+   * @param busyTables see {@code LeaseTracker.getBusyTables}
+   */
+  record TransactionFacts(
+      BatchPlan earlier,
+      boolean isReadCommitted,
+      boolean isReadOnly,
+      boolean hasRowLocks,
+      boolean isContended,
+      TableSet busyTables) {}
+
+  private static final BatchPlan UNKNOWN_READ =
+      new BatchPlan(TableSet.NONE, TableSet.NONE, TableSet.ALL, false, false, false, true);
+
+  private BatchPlanner() {}
+
+  static BatchPlan planBatch(BatchFacts batch, TransactionFacts transaction) {
+    BatchPlan earlier = transaction.earlier();
+    BatchPlan plan = batch.resumesEarlierWork() ? earlier : BatchPlan.EMPTY;
+    for (StatementFacts statement : batch.statements()) {
+      plan = plan.merge(planStatement(statement, batch.finish(), transaction));
+    }
+    if (!transaction.isReadCommitted()) {
+      return plan;
+    }
+    boolean isMultiSnapshot =
+        plan.isOpaque() || (batch.hasSeveralExecutions() && !plan.lockedTables().isEmpty());
+    boolean leasesReads = isMultiSnapshot && !InjectedFault.SKIP_READ_LEASES.isEnabled();
+    TableSet leased =
+        leasesReads ? plan.leasedTables().union(plan.accessedTables()) : plan.leasedTables();
+    TableSet heldTables = earlier.leasedTables().union(leased);
+    // What the earlier batches have only read cannot matter to a commit without triggers.
+    TableSet dependencies =
+        batch.statements().isEmpty() && batch.finish()
+            ? plan.lockedTables()
+            : plan.accessedTables();
+    return new BatchPlan(
+        leased,
+        plan.lockedTables(),
+        plan.accessedTables(),
+        // An attempt at this level cannot join the lease later.
+        plan.needsHome() || !(batch.finish() || transaction.isReadOnly()),
+        plan.isOpaque(),
+        isMultiSnapshot,
+        !heldTables.isAll() && (!heldTables.containsAll(dependencies) || drawsFromSequence(batch)));
+  }
+
+  private static BatchPlan planStatement(
+      StatementFacts facts, boolean finish, TransactionFacts transaction) {
+    ParsedStatement statement = facts.statement();
+    if (transaction.isReadOnly() && !transaction.earlier().needsHome()) {
+      return statement.kind() == StatementKind.LOCK && !statement.fences().tables().isEmpty()
+          ? planSchemaLock(transaction)
+          : UNKNOWN_READ;
+    } else if (statement.touchesNoTable()) {
+      return BatchPlan.EMPTY;
+    }
+    return switch (statement.kind()) {
+      case DDL, TRUNCATE, LOCK -> planSchemaLock(transaction);
+      // SET CONSTRAINTS runs deferred triggers.
+      case FETCH, SET -> transaction.earlier();
+      case EMPTY, LISTEN, UNLISTEN, DISCARD -> BatchPlan.EMPTY;
+      case PREPARE, MAINTENANCE ->
+          finish ? UNKNOWN_READ : planUnknownTables(facts, false, transaction);
+      default -> {
+        List<String> tables = facts.analysis().tables();
+        if (!statement.takesSnapshot()) {
+          yield BatchPlan.EMPTY;
+        }
+        yield tables == null
+            ? planUnknownTables(facts, finish, transaction)
+            : planKnownTables(facts, TableSet.copyOf(tables), transaction);
+      }
+    };
+  }
+
+  /** At snapshot isolation, the tables that its text names are resolved and added separately. */
+  private static BatchPlan planSchemaLock(TransactionFacts transaction) {
+    TableSet leased = transaction.isReadCommitted() ? TableSet.ALL : TableSet.NONE;
+    return new BatchPlan(leased, TableSet.ALL, TableSet.ALL, true, true, false, false);
+  }
+
+  private static BatchPlan planKnownTables(
+      StatementFacts facts, TableSet tables, TransactionFacts transaction) {
+    if (facts.analysis().isPlainRead() && !facts.locksRows()) {
+      return new BatchPlan(TableSet.NONE, TableSet.NONE, tables, false, false, false, false);
+    }
+    TableSet leased = TableSet.NONE;
+    if (transaction.isReadCommitted()) {
+      leased = tables;
+    } else if (transaction.hasRowLocks() && (facts.locksRows() || transaction.isContended())) {
+      leased = tables.filter(table -> !transaction.busyTables().contains(table));
+    }
+    return new BatchPlan(leased, tables, tables, !leased.isEmpty(), false, false, false);
+  }
+
+  private static BatchPlan planUnknownTables(
+      StatementFacts facts, boolean finish, TransactionFacts transaction) {
+    ParsedStatement statement = facts.statement();
+    // A query of the catalog stays on the replica whose object ids the client knows.
+    boolean readsCatalog =
+        statement.kind() == StatementKind.QUERY
+            && !facts.locksRows()
+            && !IndirectLocks.mayWriteRows(statement);
+    if (readsCatalog && finish && !transaction.earlier().needsHome()) {
+      return UNKNOWN_READ;
+    }
+    boolean leasesAll =
+        transaction.isReadCommitted()
+            || (transaction.hasRowLocks()
+                && facts.locksRows()
+                && transaction.busyTables().isEmpty());
+    // A DO block can contain DDL.
+    boolean needsHome = leasesAll || !statement.fences().tables().isEmpty();
+    return new BatchPlan(
+        leasesAll ? TableSet.ALL : TableSet.NONE,
+        TableSet.ALL,
+        TableSet.ALL,
+        needsHome,
+        true,
+        false,
+        false);
+  }
+
+  /** A sequence is not leased, so another replica can have set it. */
+  private static boolean drawsFromSequence(BatchFacts batch) {
+    return batch.statements().stream()
+        .anyMatch(
+            facts ->
+                facts.analysis().tables() != null
+                    && !facts.analysis().isDiscardable()
+                    && !facts.statement().touchesNoTable());
+  }
+}

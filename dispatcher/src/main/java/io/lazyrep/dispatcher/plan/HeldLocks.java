@@ -1,0 +1,209 @@
+package io.lazyrep.dispatcher.plan;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.lease.Lease;
+import io.lazyrep.core.lease.TableSet;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.InjectedFault;
+import io.lazyrep.dispatcher.model.ClusterErrors;
+import io.lazyrep.dispatcher.routing.Attempt;
+import io.lazyrep.dispatcher.routing.LeaseTracker;
+import io.lazyrep.dispatcher.routing.ReplicaConnection;
+import io.lazyrep.dispatcher.transaction.ClusterAccess;
+import io.lazyrep.dispatcher.transaction.SessionContext;
+import io.lazyrep.dispatcher.transaction.Transaction;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The locks that the client of one transaction relies on. A takeover releases those at home, and a
+ * drain those elsewhere. No replay then follows, and the client's next message gets 40001.
+ */
+final class HeldLocks implements LeaseTracker.Holder {
+  private final ClusterAccess cluster;
+  private final LeaseTracker leases;
+  private final SessionContext session;
+  private final Transaction transaction;
+
+  /** What the batches whose results the client has seen can have locked. */
+  private TableSet heldTables = TableSet.NONE;
+
+  /** What the run in flight can have locked by its end, on {@link #runReplica}. */
+  private TableSet runTables = TableSet.NONE;
+
+  private @Nullable ReplicaConnection runReplica;
+  private @Nullable SqlError lossError;
+  private Cancellable idleTimer = () -> {};
+
+  HeldLocks(
+      ClusterAccess cluster, LeaseTracker leases, SessionContext session, Transaction transaction) {
+    this.cluster = cluster;
+    this.leases = leases;
+    this.session = session;
+    this.transaction = transaction;
+  }
+
+  /** Throws the 40001 of a transaction that has lost its locks. */
+  void checkNotLost() {
+    if (lossError != null) {
+      throw new SqlErrorException(lossError);
+    }
+  }
+
+  boolean mayHoldLocks() {
+    return !heldTables.isEmpty();
+  }
+
+  boolean holdsAny(TableSet tables) {
+    return heldTables.overlaps(tables);
+  }
+
+  void recordRun(ReplicaConnection replica, TableSet lockedTables) {
+    runReplica = replica;
+    runTables = lockedTables;
+    if (!lockedTables.isEmpty()) {
+      leases.addHolder(this);
+    }
+  }
+
+  void recordEndOfRun() {
+    runTables = TableSet.NONE;
+  }
+
+  /** {@code delaysWriters} tells that it holds the brief lease of a busy table. */
+  void recordBatchEnd(TableSet lockedTables, boolean delaysWriters) {
+    recordEndOfRun();
+    if (!transaction.hasStarted() || transaction.hasLostAttempt()) {
+      return;
+    }
+    heldTables = transaction.hasEffects() ? lockedTables : TableSet.NONE;
+    if (delaysWriters) {
+      idleTimer =
+          cluster
+              .scheduler()
+              .schedule(
+                  cluster.timeouts().fenceIdle(),
+                  session
+                      .getGuard()
+                      .wrapCallback(() -> abortAttempt(ClusterErrors.BRIEF_LEASE_EXPIRED)));
+    }
+  }
+
+  void stopIdleTimer() {
+    idleTimer.cancel();
+  }
+
+  /** Records the loss if {@code source} is the attempt whose locks the client relies on. */
+  void recordAbort(Attempt source, SqlError error) {
+    if (source == transaction.findAttempt() && mayHoldLocks() && !transaction.awaitsReplay()) {
+      recordLoss(error);
+    }
+  }
+
+  boolean needsRollback() {
+    return mayHoldLocks() || lossError != null;
+  }
+
+  /** See {@code HomePlacement.rollBack}. */
+  void rollBack(Consumer<Optional<SqlError>> callback) {
+    Attempt attempt = transaction.getAttempt();
+    if (attempt.isUnderLease() && attempt.hasEnded()) {
+      recordLoss(attempt.getReplica().createFailureError());
+    }
+    if (lossError != null || attempt.hasEnded()) {
+      callback.accept(Optional.ofNullable(lossError));
+      return;
+    }
+    // The rollback follows the barrier, so a takeover or a grant after that is no loss.
+    cluster
+        .barriers()
+        .awaitWithin(
+            Duration.ofNanos(cluster.timeouts().startNanos()),
+            () -> sendRollBack(attempt, callback),
+            () ->
+                callback.accept(
+                    Optional.of(
+                        ClusterErrors.createConflict(
+                            "the lack of a quorum that could confirm its locks", null))));
+  }
+
+  void release() {
+    leases.removeHolder(this);
+    stopIdleTimer();
+    heldTables = TableSet.NONE;
+    recordEndOfRun();
+  }
+
+  @Override
+  public boolean holdsLocksAway(TableSet tables, ReplicaConnection home) {
+    return (runReplica != home && runTables.overlaps(tables))
+        || (holdsAny(tables)
+            && !transaction.hasLostAttempt()
+            && transaction.getAttempt().getReplica() != home);
+  }
+
+  @Override
+  public void onDrainTimeout() {
+    // The certifier decides about a commit, and a grant waits for a large one.
+    if (mayHoldLocks()
+        && transaction.isExplicit()
+        && !transaction.getAttempt().isFinishing()
+        && !InjectedFault.SKIP_FOREIGN_LOCK_CHECK.isEnabled()) {
+      abortAttempt(ClusterErrors.LOCKS_DRAINED);
+    }
+  }
+
+  @Override
+  public void onLeaseChange(Lease lease) {
+    if (!mayHoldLocks() || transaction.awaitsReplay()) {
+      return;
+    }
+    Attempt attempt = transaction.getAttempt();
+    if (attempt.isUnderLease()) {
+      if (attempt.getEpoch() < lease.epoch()) {
+        recordLoss(ClusterErrors.HOME_CHANGED);
+      }
+    } else if (holdsAny(lease.tables())
+        && !attempt.hasEnded()
+        && !attempt.getReplica().getId().equals(lease.homeId())) {
+      onDrainTimeout();
+    }
+  }
+
+  private void sendRollBack(Attempt attempt, Consumer<Optional<SqlError>> callback) {
+    if (!attempt.isUnderLease()) {
+      callback.accept(Optional.ofNullable(lossError));
+      return;
+    }
+    attempt.rollBack(
+        0,
+        Duration.ofNanos(cluster.timeouts().replicaNanos()),
+        outcome -> {
+          if (outcome instanceof Outcome.RolledBack) {
+            callback.accept(Optional.empty());
+          } else {
+            callback.accept(
+                Optional.of(
+                    Objects.requireNonNullElseGet(
+                        lossError, attempt.getReplica()::createFailureError)));
+          }
+        });
+  }
+
+  private void abortAttempt(SqlError error) {
+    recordLoss(error);
+    transaction.getAttempt().fail(error);
+  }
+
+  private void recordLoss(SqlError error) {
+    if (lossError == null) {
+      lossError = error;
+      transaction.history.discard();
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package io.lazyrep.dispatcher.plan;
+
+import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.execution.Statement;
+import io.lazyrep.dispatcher.freshness.SessionAnalyses;
+import io.lazyrep.dispatcher.freshness.StatementFreshness;
+import io.lazyrep.dispatcher.model.Batch;
+import io.lazyrep.dispatcher.statement.LockProbe;
+import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.dispatcher.statement.RowLocking;
+import io.lazyrep.dispatcher.statement.TrackedSetting;
+import io.lazyrep.dispatcher.transaction.HomePlacement;
+import io.lazyrep.dispatcher.transaction.SessionContext;
+import io.lazyrep.dispatcher.transaction.Transaction;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the row locks that the text of a batch does not show, as in a view or a function. */
+final class IndirectLocks {
+  private final SessionContext session;
+  private final Transaction transaction;
+
+  /** The {@link LockProbe} of each statement of a batch that waits for an analysis. */
+  private @Nullable IdentityHashMap<ParsedStatement, Statement> probes;
+
+  private boolean hasAnalyzedLock;
+  private boolean hasProbedLock;
+
+  IndirectLocks(SessionContext session, Transaction transaction) {
+    this.session = session;
+    this.transaction = transaction;
+  }
+
+  /** Inspects {@code batch}, and returns false if it should wait for an analysis. */
+  boolean inspect(Batch batch, HomePlacement.Options options) {
+    hasAnalyzedLock = false;
+    hasProbedLock = false;
+    boolean isAnalyzed = findAnalyzedLocks(batch);
+    if (!transaction.isReadOnly(session)
+        && session.getSetting(TrackedSetting.REPLICA).isEmpty()
+        // The analysis could wait for the transaction's own table locks.
+        && !session.getLocks().hasFences()
+        && ((!isAnalyzed && options.canAwaitAnalysis())
+            || (!probeLocks(batch) && options.canAwaitProbe()))) {
+      return false;
+    }
+    probes = null;
+    return true;
+  }
+
+  /** Whether the last batch locks rows that its text does not show. */
+  boolean locksRows() {
+    return hasAnalyzedLock || hasProbedLock;
+  }
+
+  /** Whether it locks rows in a statement that no analysis is proven to describe. */
+  boolean locksUnknownTables() {
+    return hasProbedLock;
+  }
+
+  /**
+   * Counts the leading statements of {@code batch} whose tables are known in the transaction's
+   * present state. An analysis without tables proves nothing, because it may have failed.
+   */
+  int countResolvedStatements(Batch batch) {
+    if (transaction.statementFreshness.mayHaveChangedResolution()) {
+      return 0;
+    }
+    int resolvedCount = 0;
+    for (ParsedStatement statement : batch.getStatements()) {
+      if (StatementFreshness.mayChangeResolution(session.getAnalyses(), statement)) {
+        break;
+      }
+      resolvedCount++;
+    }
+    return resolvedCount;
+  }
+
+  static boolean mayWriteRows(ParsedStatement statement) {
+    return switch (statement.kind()) {
+      case DML, COPY_IN, PROCEDURAL, EXECUTE -> true;
+      // A query of the catalog stays on the replica whose object ids the client knows.
+      case QUERY ->
+          statement.locksRows()
+              || (statement.takesSnapshot()
+                  && (!statement.usesObjectIds() || statement.hasUserDefinedParameter()));
+      default -> statement.locksRows();
+    };
+  }
+
+  /** Returns false if a statement has no analysis yet. */
+  private boolean findAnalyzedLocks(Batch batch) {
+    SessionAnalyses analyses = session.getAnalyses();
+    boolean isAnalyzed = true;
+    for (ParsedStatement statement : batch.getStatements()) {
+      if (mayWriteRows(statement)) {
+        Analysis analysis = analyses.findAnalysis(statement);
+        isAnalyzed &= analysis != null;
+        hasAnalyzedLock |= analysis != null && analysis.locksRows();
+      }
+    }
+    return isAnalyzed;
+  }
+
+  /** Returns false if a probe has no analysis yet. */
+  private boolean probeLocks(Batch batch) {
+    if (!session.canChangeReplica()) {
+      return true;
+    }
+    SessionAnalyses analyses = session.getAnalyses();
+    List<ParsedStatement> statements = batch.getStatements();
+    int resolvedCount = countResolvedStatements(batch);
+    boolean isKnown = true;
+    for (int index = 0; index < statements.size(); index++) {
+      ParsedStatement statement = statements.get(index);
+      if (!mayLockRows(statement)
+          || statement.locksRows()
+          || (index < resolvedCount && mayWriteRows(statement))) {
+        continue;
+      }
+      String preparedText =
+          LockProbe.findPreparedText(statement, statements.subList(0, index), session.getState());
+      probes = probes == null ? new IdentityHashMap<>() : probes;
+      Analysis analysis =
+          RowLocking.scanText(preparedText) != RowLocking.NONE
+              ? Analysis.UNKNOWN_LOCKING
+              : analyses.findProbeAnalysis(
+                  probes.computeIfAbsent(
+                      statement, key -> LockProbe.createProbe(key, preparedText)));
+      isKnown &= analysis != null;
+      hasProbedLock |= analysis != null && analysis.locksRows();
+    }
+    return isKnown;
+  }
+
+  private static boolean mayLockRows(ParsedStatement statement) {
+    return switch (statement.kind()) {
+      case DECLARE, COPY_OUT, QUERY -> statement.takesSnapshot();
+      default -> mayWriteRows(statement);
+    };
+  }
+}

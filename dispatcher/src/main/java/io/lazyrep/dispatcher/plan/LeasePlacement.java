@@ -1,0 +1,450 @@
+package io.lazyrep.dispatcher.plan;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.lease.HomeRequest;
+import io.lazyrep.core.lease.TableSet;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.InjectedFault;
+import io.lazyrep.core.writeset.ReadLocks;
+import io.lazyrep.dispatcher.model.Batch;
+import io.lazyrep.dispatcher.model.ClusterErrors;
+import io.lazyrep.dispatcher.routing.Attempt;
+import io.lazyrep.dispatcher.routing.LeaseTracker;
+import io.lazyrep.dispatcher.routing.ReplicaConnection;
+import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.dispatcher.transaction.ClusterAccess;
+import io.lazyrep.dispatcher.transaction.HomePlacement;
+import io.lazyrep.dispatcher.transaction.SessionContext;
+import io.lazyrep.dispatcher.transaction.Transaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Places one transaction under the home's lease. {@link BatchPlanner} tells what each batch leases.
+ * A transaction that leases nothing <em>follows</em> the leases of others, and otherwise runs
+ * anywhere.
+ */
+public final class LeasePlacement implements HomePlacement {
+  /** Why it runs under the lease. It only rises. */
+  private enum Need {
+    NONE,
+    /** Its code may need the lease, and that costs nothing now. */
+    PRECAUTION,
+    REQUIRED
+  }
+
+  /** Overlapping owners can keep a brief lease, so a writer follows it after this time. */
+  private static final long MAX_BRIEF_LEASE_WAIT_NANOS = 3_000_000_000L;
+
+  private final ClusterAccess cluster;
+  private final LeaseTracker leases;
+  private final SessionContext session;
+  private final Transaction transaction;
+  private final HomePrediction prediction;
+  private final IndirectLocks indirectLocks;
+  private final HeldLocks locks;
+  private Need need = Need.NONE;
+
+  /** The merged plans of its ended batches. */
+  private BatchPlan earlier = BatchPlan.EMPTY;
+
+  /** {@link BatchPlan#EMPTY} between batches. */
+  private BatchPlan current = BatchPlan.EMPTY;
+
+  /** The tables of {@link #addLeasedTables} during the current batch. */
+  private BatchPlan added = BatchPlan.EMPTY;
+
+  private long batchStartNanos;
+  private long analysisVersion;
+  private boolean hasLockingClause;
+
+  public LeasePlacement(
+      ClusterAccess cluster, LeaseTracker leases, SessionContext session, Transaction transaction) {
+    this.cluster = cluster;
+    this.leases = leases;
+    this.session = session;
+    this.transaction = transaction;
+    prediction = new HomePrediction(leases, session);
+    indirectLocks = new IndirectLocks(session, transaction);
+    locks = new HeldLocks(cluster, leases, session, transaction);
+  }
+
+  @Override
+  public Requirement plan(Batch batch, boolean finish, Options options) {
+    locks.checkNotLost();
+    // An analysis could wait for the transaction's own table locks.
+    boolean canAwait = options.canAwaitAnalysis() && !earlier.isOpaque();
+    if (leases.isEnabled()
+        && !indirectLocks.inspect(
+            batch,
+            new Options(
+                canAwait,
+                options.canAwaitProbe() && !earlier.leasedTables().isAll(),
+                options.canMove(),
+                options.hasBarrier()))) {
+      return Requirement.ANALYSIS;
+    }
+    current = planBatch(batch, finish);
+    if (awaitsBriefLease()
+        && cluster.getNanoTime() - batchStartNanos < MAX_BRIEF_LEASE_WAIT_NANOS) {
+      return Requirement.LEASE_RELEASE;
+    }
+    Need batchNeed = findNeed(options.canMove());
+    need = batchNeed.compareTo(need) > 0 ? batchNeed : need;
+    if (!needsHome()) {
+      if (!finish && !transaction.isReadOnly(session)) {
+        prediction.addBatch(batch, transaction.history.isBeforeSnapshot());
+      }
+      return Requirement.NONE;
+    }
+    // It can wait for a lock there, and snapshot isolation takes its snapshot before that.
+    if (transaction.leaveOptimisticLevel(session)) {
+      current = planBatch(batch, finish);
+    }
+    return checkHome(options.hasBarrier());
+  }
+
+  @Override
+  public Cancellable awaitHome(Runnable callback) {
+    return leases.acquireHome(transaction.findCurrentReplica(session), callback);
+  }
+
+  @Override
+  public boolean isAtHome() {
+    return needsHome() || prediction.isPredicted();
+  }
+
+  @Override
+  public boolean needsHome() {
+    return need != Need.NONE;
+  }
+
+  @Override
+  public boolean hasClaims() {
+    return !getLeasedTables().isEmpty();
+  }
+
+  @Override
+  public boolean commitsInPlace() {
+    return needsHome();
+  }
+
+  @Override
+  public @Nullable ReplicaConnection findReplica() {
+    if (needsHome()) {
+      return leases.findVerifiedHome();
+    }
+    ReplicaConnection home =
+        prediction.isPredicted() && session.canChangeReplica() ? leases.findHome() : null;
+    return home != null && home.isHealthy(cluster.getNanoTime()) ? home : null;
+  }
+
+  @Override
+  public boolean hasLostHome(@Nullable ReplicaConnection replica) {
+    return needsHome() && (replica == null || replica != leases.findVerifiedHome());
+  }
+
+  @Override
+  public boolean mustReplace(Batch batch, Attempt open, boolean canMove) {
+    if (open.hasEnded() || batch.continuesCopy() || (!batch.needsSnapshot() && !needsHome())) {
+      return false;
+    }
+    if (open.isReadCommitted() != transaction.runsAtReadCommitted()) {
+      // A replay can wait for rows, which a client does not expect of a Parse.
+      return batch.needsSnapshot();
+    }
+    if (needsHome()) {
+      // Only an attempt that starts under the lease takes its snapshot after LOCK TABLE.
+      boolean cannotJoin =
+          open.isReadCommitted() || (canMove && transaction.history.isBeforeSnapshot());
+      return !open.isUnderLease() && (cannotJoin || open.getReplica() != findReplica());
+    }
+    // A move can change the snapshot or fail, so a prediction alone never moves a reader or a lock
+    // holder.
+    ReplicaConnection predicted = findReplica();
+    return predicted != null
+        && predicted != open.getReplica()
+        && canMove
+        && batch.isUpdate()
+        && !locks.mayHoldLocks();
+  }
+
+  @Override
+  public @Nullable HomeRequest prepareRun(ReplicaConnection replica, boolean isReplay) {
+    BatchPlan whole = earlier.merge(current);
+    locks.recordRun(replica, whole.lockedTables());
+    if (!needsHome()) {
+      return null;
+    }
+    TableSet leased = whole.leasedTables();
+    BatchPlan request = isReplay ? whole : current;
+    boolean usesAnalyses =
+        !isReplay
+            && !leased.isAll()
+            && (transaction.runsAtReadCommitted() || !request.leasedTables().isEmpty());
+    return new HomeRequest(
+        leases.getLease().epoch(),
+        leased,
+        request.accessedTables(),
+        request.isMultiSnapshot() || (isReplay && transaction.runsAtReadCommitted()),
+        !leases.isEnabled() || delaysWriters(),
+        usesAnalyses ? analysisVersion : HomeRequest.ANY_VERSION);
+  }
+
+  @Override
+  public void requireHome() {
+    need = Need.REQUIRED;
+    if (transaction.runsAtReadCommitted() && !hasClaims()) {
+      addLeasedTables(TableSet.ALL);
+    }
+  }
+
+  @Override
+  public void recordFailedMove() {
+    prediction.recordFailedMove();
+  }
+
+  @Override
+  public void recordDiscardedRun() {
+    locks.recordEndOfRun();
+  }
+
+  @Override
+  public boolean needsRollback() {
+    return locks.needsRollback();
+  }
+
+  @Override
+  public void rollBack(Consumer<Optional<SqlError>> callback) {
+    locks.rollBack(callback);
+  }
+
+  @Override
+  public void release() {
+    locks.release();
+    prediction.recordEnd(need == Need.REQUIRED);
+  }
+
+  /** Makes the next run lease {@code tables}, which no analysis names. */
+  public void addLeasedTables(TableSet tables) {
+    if (!tables.isEmpty()) {
+      added = added.merge(BatchPlan.ofLease(tables));
+      current = current.merge(added);
+    }
+  }
+
+  /** Whether the planned batch at READ COMMITTED must see the commits of other replicas. */
+  public boolean needsBarrier() {
+    return current.needsBarrier();
+  }
+
+  /**
+   * Whether a barrier that follows the arrival of the planned batch must precede the replies of
+   * {@code open}. It shows a takeover, or a lease of tables that are locked elsewhere.
+   */
+  public boolean needsConfirmation(Attempt open, boolean finish) {
+    return open.isUnderLease()
+        || needsHome()
+        // The certifier checks a commit.
+        || (!finish
+            && transaction.isExplicit()
+            && (locks.mayHoldLocks()
+                || current.isOpaque()
+                || indirectLocks.locksRows()
+                || hasLockingClause));
+  }
+
+  /** Whether {@code source} may have locked a leased table elsewhere, which excludes nobody. */
+  public boolean hasLockedAway(Attempt source, Outcome.Open outcome) {
+    return outcome.hasEffects()
+        && !source.isUnderLease()
+        && !source.getReplica().getId().equals(leases.getHomeId())
+        && session.canChangeReplica()
+        && leases.getLease().tables().overlaps(current.lockedTables())
+        && !InjectedFault.SKIP_FOREIGN_LOCK_CHECK.isEnabled();
+  }
+
+  /** Follows the home's refusal of a request of {@code source}. */
+  public void recordRefusal(Attempt source, Outcome.LeaseRefused.Reason reason) {
+    if (reason == Outcome.LeaseRefused.Reason.NOT_HOME) {
+      leases.recordEndedEpoch(source.getEpoch());
+      locks.recordAbort(source, ClusterErrors.HOME_CHANGED);
+    } else if (reason == Outcome.LeaseRefused.Reason.FOOTPRINT_MISS) {
+      addLeasedTables(TableSet.ALL);
+    }
+  }
+
+  /**
+   * Follows the replica's abort of {@code source}. A replay must not hide the loss of its locks.
+   */
+  public void recordAbort(Attempt source, SqlError error) {
+    locks.recordAbort(source, error);
+  }
+
+  /** Follows the end of each batch, before the client gets its result. */
+  public void recordBatchEnd(boolean finish) {
+    earlier = earlier.merge(current);
+    current = BatchPlan.EMPTY;
+    added = BatchPlan.EMPTY;
+    if (finish) {
+      release();
+    } else {
+      locks.recordBatchEnd(earlier.lockedTables(), delaysWriters());
+    }
+  }
+
+  /** Precedes each batch. */
+  public void recordBatchStart() {
+    batchStartNanos = cluster.getNanoTime();
+    locks.stopIdleTimer();
+  }
+
+  private BatchPlan planBatch(Batch batch, boolean finish) {
+    analysisVersion = cluster.versions().getCommittedVersion();
+    hasLockingClause = batch.locksRows();
+    int resolvedCount = indirectLocks.countResolvedStatements(batch);
+    List<BatchPlanner.StatementFacts> statements = new ArrayList<>(batch.getStatementCount());
+    for (ParsedStatement statement : batch.getStatements()) {
+      Analysis analysis =
+          Objects.requireNonNullElse(
+              session.getAnalyses().findAnalysis(statement), Analysis.UNKNOWN);
+      boolean isResolved = statements.size() < resolvedCount;
+      statements.add(
+          new BatchPlanner.StatementFacts(
+              statement,
+              isResolved ? analysis : Analysis.UNKNOWN,
+              statement.locksRows()
+                  || analysis.locksRows()
+                  || (!isResolved && indirectLocks.locksUnknownTables())));
+    }
+    return BatchPlanner.planBatch(
+            new BatchPlanner.BatchFacts(
+                statements, batch.hasSeveralExecutions(), finish || batch.resumesPortal(), finish),
+            new BatchPlanner.TransactionFacts(
+                earlier,
+                transaction.runsAtReadCommitted(),
+                transaction.isReadOnly(session),
+                leases.isEnabled(),
+                transaction.contention.isContended() && session.canChangeReplica(),
+                leases.getBusyTables()))
+        .merge(added);
+  }
+
+  private Need findNeed(boolean canMove) {
+    ReplicaConnection home = leases.findHome();
+    ReplicaConnection fixed = session.findFixedReplica();
+    if (fixed != null && home != null && fixed != home) {
+      // It runs there for as long as nothing is certain to be refused.
+      boolean isCertain =
+          !current.leasedTables().isEmpty()
+              || (current.needsHome() && !transaction.runsAtReadCommitted());
+      return isCertain ? Need.REQUIRED : Need.NONE;
+    } else if (current.needsHome()) {
+      return Need.REQUIRED;
+    }
+    Attempt open = transaction.findAttempt();
+    if (open != null && open.getReplica() == home) {
+      return followsLease(earlier.merge(current))
+          ? Need.REQUIRED
+          : current.isOpaque() ? Need.PRECAUTION : Need.NONE;
+    } else if (open == null) {
+      boolean isFree = current.isOpaque() && home != null && home.isAlmostIdle();
+      return followsLease(current) ? Need.REQUIRED : isFree ? Need.PRECAUTION : Need.NONE;
+    }
+    // One that the drain waits for ends sooner where it is.
+    boolean shouldMove =
+        canMove && followsLease(current) && !locks.holdsAny(leases.getDrainedTables());
+    boolean cannotStay =
+        !current.isOpaque() && leases.getLease().tables().overlaps(current.lockedTables());
+    return shouldMove || cannotStay ? Need.REQUIRED : Need.NONE;
+  }
+
+  /** Whether the certifier would refuse the writeset of {@code plan} from another replica. */
+  private boolean followsLease(BatchPlan plan) {
+    TableSet tables = leases.getLease().tables().union(leases.getDrainedTables());
+    if (tables.overlaps(plan.lockedTables())) {
+      return true;
+    }
+    boolean mayWrite =
+        !plan.lockedTables().isEmpty()
+            || (transaction.isExplicit() && !transaction.isReadOnly(session));
+    return mayWrite
+        && !tables.isEmpty()
+        && plan.accessedTables().names().stream()
+            .map(ReadLocks::getName)
+            .anyMatch(tables.names()::contains);
+  }
+
+  /**
+   * A transaction with locks on the home replica does not wait, because the lease's owner can wait
+   * for it.
+   */
+  private boolean awaitsBriefLease() {
+    if (needsHome()
+        || current.needsHome()
+        || current.lockedTables().isEmpty()
+        || locks.mayHoldLocks()) {
+      return false;
+    }
+    TableSet drained = leases.getDrainedTables();
+    TableSet briefTables = leases.getLease().briefTables();
+    TableSet busy = leases.getBusyTables();
+    return briefTables.overlaps(current.lockedTables())
+        || (leases.isEnabled() ? busy.filter(drained::contains) : drained)
+            .overlaps(current.lockedTables());
+  }
+
+  private Requirement checkHome(boolean hasBarrier) {
+    Attempt open = transaction.findAttempt();
+    if (open == null || !open.isUnderLease() || transaction.awaitsReplay()) {
+      ReplicaConnection home = leases.findVerifiedHome();
+      if (home == null) {
+        return Requirement.HOME;
+      }
+      checkFixedReplica(home);
+    }
+    return current.needsBarrier() && transaction.runsAtReadCommitted() && !hasBarrier
+        ? Requirement.BARRIER
+        : Requirement.NONE;
+  }
+
+  private void checkFixedReplica(ReplicaConnection home) {
+    ReplicaConnection fixed = session.findFixedReplica();
+    if (fixed == null || fixed == home) {
+      return;
+    }
+    if (session.getPinnedReplica() != null) {
+      throw new SqlErrorException(
+          session.recordLoss(
+              "its temporary tables or cursors are on "
+                  + fixed.getId()
+                  + ", and the statement must run on the home replica "
+                  + home.getId()));
+    }
+    throw new SqlErrorException(
+        new SqlError(
+            "0A000",
+            "the statement must run on the home replica "
+                + home.getId()
+                + ", but lazyrep.replica is "
+                + fixed.getId(),
+            null,
+            "Reset lazyrep.replica for locks, DDL, and writes of leased tables."));
+  }
+
+  private TableSet getLeasedTables() {
+    return earlier.leasedTables().union(current.leasedTables());
+  }
+
+  /** Whether it leases a busy table, whose writers wait for its end. */
+  public boolean delaysWriters() {
+    return getLeasedTables().overlaps(leases.getBusyTables());
+  }
+}

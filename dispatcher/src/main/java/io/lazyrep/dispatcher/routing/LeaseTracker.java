@@ -1,0 +1,187 @@
+package io.lazyrep.dispatcher.routing;
+
+import io.lazyrep.core.execution.ReplicaRequest;
+import io.lazyrep.core.execution.ReplicaResponse;
+import io.lazyrep.core.lease.Lease;
+import io.lazyrep.core.lease.TableSet;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.InjectedFault;
+import io.lazyrep.dispatcher.barrier.BarrierBatcher;
+import io.lazyrep.dispatcher.model.LoopContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one event loop knows of the home's {@link Lease}. It has a replica named as the home, and
+ * tells the loop's lock holders when a change of the lease may have cost them their locks.
+ */
+public final class LeaseTracker extends HomeLocator {
+  /** A transaction that can hold locks, at home or elsewhere. */
+  public interface Holder {
+    /** Whether it can hold a lock of {@code tables} on another replica than {@code home}. */
+    boolean holdsLocksAway(TableSet tables, ReplicaConnection home);
+
+    /** The home leases tables for which {@link #holdsLocksAway} holds, without waiting for it. */
+    void onDrainTimeout();
+
+    /** Precedes the abort of the attempts of earlier epochs. */
+    void onLeaseChange(Lease lease);
+  }
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+
+  private final BarrierBatcher barriers;
+  private final Set<Holder> holders = new LinkedHashSet<>();
+  private final Drains drains;
+
+  /** The callers of {@link #acquireHome}, who share one request. */
+  private final Set<Runnable> waiters = new LinkedHashSet<>();
+
+  private boolean isAcquiring;
+
+  /** Its home has replied that it holds this lease, at {@link #verificationNanos}. */
+  private Lease verifiedLease = Lease.NONE;
+
+  private long verificationNanos;
+
+  public LeaseTracker(
+      LoopContext loop, BarrierBatcher barriers, ReplicaPool replicas, boolean hasRowLocks) {
+    super(loop, replicas, hasRowLocks);
+    this.barriers = barriers;
+    drains = new Drains(loop.scheduler(), holders);
+    barriers.setLeaseListener(this::onLeaseChange);
+    replicas.setDrainListener(drains::startDrain);
+  }
+
+  /** As of the latest barrier. */
+  public Lease getLease() {
+    return barriers.getLease();
+  }
+
+  @Override
+  public String getHomeId() {
+    return getLease().homeId();
+  }
+
+  /** Whether there is a home with more than a few requests. */
+  public boolean isHomeLoaded() {
+    ReplicaConnection home = findHome();
+    return home != null && !home.isAlmostIdle();
+  }
+
+  /** The tables that the home is about to lease. */
+  public TableSet getDrainedTables() {
+    return drains.getTables();
+  }
+
+  /** The tables whose writers must stay on all replicas, because the home could not run them. */
+  public TableSet getBusyTables() {
+    Lease lease = getLease();
+    TableSet busy = barriers.getRates().getBusyTables();
+    return busy.isEmpty()
+        ? busy
+        : busy.filter(
+            table -> !lease.tables().contains(table) || lease.briefTables().contains(table));
+  }
+
+  /**
+   * Returns the home if it is known to hold the current epoch. The log still names a replica that
+   * has restarted, and a request there would end its attempt.
+   */
+  public @Nullable ReplicaConnection findVerifiedHome() {
+    ReplicaConnection home = findHome();
+    return home != null
+            && verifiedLease.epoch() == getLease().epoch()
+            && home.hasLinkSince(verificationNanos)
+        ? home
+        : null;
+  }
+
+  /** Records that the home has refused a request of {@code epoch}. */
+  public void recordEndedEpoch(long epoch) {
+    if (verifiedLease.epoch() <= epoch) {
+      verifiedLease = Lease.NONE;
+    }
+  }
+
+  /**
+   * Tries once to verify the home, or to replace a failed one. {@code callback} runs later,
+   * whatever the result, which the next barrier reports.
+   *
+   * @param currentReplica the preferred successor, on which the caller need not move
+   */
+  public Cancellable acquireHome(@Nullable ReplicaConnection currentReplica, Runnable callback) {
+    waiters.add(callback);
+    if (!isAcquiring) {
+      isAcquiring = true;
+      ReplicaConnection home = findHome();
+      sendAcquireHome(home != null ? home : chooseSuccessor(currentReplica));
+    }
+    return () -> waiters.remove(callback);
+  }
+
+  /** Idempotent. */
+  public void addHolder(Holder holder) {
+    holders.add(holder);
+  }
+
+  /** Idempotent. */
+  public void removeHolder(Holder holder) {
+    holders.remove(holder);
+  }
+
+  private void sendAcquireHome(@Nullable ReplicaConnection candidate) {
+    if (candidate == null || !(candidate.isServing() || candidate.keepsHome())) {
+      scheduler.schedule(RETRY_DELAY, this::releaseWaiters);
+      return;
+    }
+    long previousEpoch = getLease().epoch();
+    List<Cancellable> pending = new ArrayList<>(2);
+    Runnable end =
+        () -> {
+          pending.forEach(Cancellable::cancel);
+          releaseWaiters();
+        };
+    pending.add(scheduler.schedule(Duration.ofNanos(replicaTimeoutNanos), end));
+    pending.add(
+        candidate.lookUp(
+            requestId -> new ReplicaRequest.AcquireHome(requestId, previousEpoch),
+            reply -> {
+              if (reply instanceof ReplicaResponse.HomeNamed named) {
+                recordNaming(candidate, named.lease());
+                end.run();
+              } else {
+                pending.add(scheduler.schedule(RETRY_DELAY, end));
+              }
+            }));
+  }
+
+  private void recordNaming(ReplicaConnection candidate, Lease named) {
+    if (named.homeId().equals(candidate.getId())) {
+      verifiedLease = named;
+      verificationNanos = scheduler.getNanoTime();
+    }
+  }
+
+  private void releaseWaiters() {
+    isAcquiring = false;
+    for (Runnable waiter : List.copyOf(waiters)) {
+      if (waiters.remove(waiter)) {
+        waiter.run();
+      }
+    }
+  }
+
+  private void onLeaseChange() {
+    Lease lease = getLease();
+    drains.removeGranted(lease.tables());
+    if (!InjectedFault.SKIP_EPOCH_CONFIRMATION.isEnabled()) {
+      List.copyOf(holders).forEach(holder -> holder.onLeaseChange(lease));
+      replicas.failAttemptsBefore(lease.epoch());
+    }
+  }
+}
