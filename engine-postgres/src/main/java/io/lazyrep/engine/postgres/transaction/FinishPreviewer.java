@@ -96,6 +96,7 @@ final class FinishPreviewer {
             .thenCompose(
                 changes ->
                     writer
+                        .getTracker()
                         .buildWriteset(
                             changes, snapshotVersion, CapturedChanges.VersionAssigner.NONE)
                         .thenApply(writeset -> new PrecomputedWriteset(changes, writeset)));

@@ -139,7 +139,7 @@ final class HomeCommit implements PendingCommit.Owner {
 
   @Override
   public void beginCommitInPlace() {
-    transaction.beginCommit();
+    transaction.changeState(TransactionState.COMMITTING);
     if (transaction.getWriter().getEffects().hasSessionEffects()) {
       // The commit keeps the session-level settings that a rollback would undo.
       transaction.getBackend().settings = null;

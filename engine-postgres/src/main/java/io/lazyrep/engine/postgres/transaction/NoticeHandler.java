@@ -104,7 +104,7 @@ final class NoticeHandler implements TransactionCalls.Listener {
 
   @Override
   public void onLockCall(LockCall call, Consumer<Boolean> resultCallback) {
-    transaction.onLockCall(call, resultCallback);
+    transaction.getReporter().reportLockCall(call, resultCallback);
   }
 
   @Override

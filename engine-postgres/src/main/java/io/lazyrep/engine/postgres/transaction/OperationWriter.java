@@ -5,7 +5,6 @@ import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Signature;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TransactionStart;
-import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.analysis.CodeIndex;
 import io.lazyrep.engine.postgres.analysis.ProfileCache;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
@@ -15,7 +14,6 @@ import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.calls.NotifyStatements;
 import io.lazyrep.engine.postgres.calls.TransactionCalls;
 import io.lazyrep.engine.postgres.capture.BulkCopy;
-import io.lazyrep.engine.postgres.capture.CapturedChanges;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
@@ -33,7 +31,6 @@ import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +62,7 @@ public final class OperationWriter {
   private final SavepointNumbers savepoints;
   private final LaterDefaults laterDefaults;
   private final SnapshotCheck snapshotCheck;
-  private final ReadLockTracker readLocks;
+
   private final SignatureWriter signatures;
   private List<Operation> operations = List.of();
   private ProfileCache.@Nullable Entry[] entries = new ProfileCache.Entry[0];
@@ -77,11 +74,7 @@ public final class OperationWriter {
   /** Null outside a transaction block. */
   private @Nullable SnapshotGuard snapshotGuard;
 
-  /** Null unless the transaction runs at READ COMMITTED. */
-  private @Nullable StatementVersions statementVersions;
-
-  /** Null unless the transaction runs at READ COMMITTED, and can lock rows. */
-  private @Nullable ReplacedRowCheck replacedRowCheck;
+  private StatementTracker tracker;
 
   private @Nullable SqlPreparedStatements sqlStatements;
   private @Nullable Statement unnamedStatement;
@@ -110,13 +103,13 @@ public final class OperationWriter {
         new LaterDefaults(
             context.pool().getRoleDefaults(), context.settings().getLogin(), start.state());
     snapshotCheck = new SnapshotCheck(services, context, backend);
-    readLocks = new ReadLockTracker(services, start);
+    tracker = new VersionTracker(services, start, context, backend, false);
     signatures =
         new SignatureWriter(services.getUserTypes(), context.settings(), backend, effects, replies);
   }
 
   /** Begins the transaction block. */
-  void writeBegin(SnapshotGuard guard) {
+  void writeBegin(SnapshotGuard guard, LockProtocol protocol) {
     snapshotGuard = guard;
     // A transaction mode is a parameter assignment, after which the ROLLBACK scans all parameters.
     boolean isReadOnlyByDefault =
@@ -125,12 +118,7 @@ public final class OperationWriter {
     String command = start.isReadOnly() == isReadOnlyByDefault ? "BEGIN" : mode;
     if (start.isReadCommitted()) {
       command += " ISOLATION LEVEL READ COMMITTED";
-      statementVersions =
-          new StatementVersions(
-              services, context, connection, readLocks, start.readVersions(), start.isPinned());
-      if (start.isAtHome() || !start.isReadOnly()) {
-        replacedRowCheck = new ReplacedRowCheck(services, backend, start.isPinned());
-      }
+      tracker = protocol.createTracker(context, backend);
     } else if (context.settings().hasDefaultIsolation()) {
       command += " ISOLATION LEVEL REPEATABLE READ";
     }
@@ -155,8 +143,8 @@ public final class OperationWriter {
     alteringIndex = -1;
     signatures.beginRun();
     snapshotCheck.beginRun();
-    if (replacedRowCheck != null && !isCopying()) {
-      replacedRowCheck.beginRun();
+    if (!isCopying()) {
+      tracker.beginRun();
     }
     effects.getDrawPlanner().beginRun();
     unnamedStatement = null;
@@ -288,22 +276,12 @@ public final class OperationWriter {
         facts.isOpaque()
             ? services.getSchemaFacts().code().findReach(profile, findExecutedText(profile))
             : null;
-    if (statementVersions != null) {
-      if (reach != null && profile.canRunCode()) {
-        statementVersions.addReachableCode(reach.lockUse());
-        if (replacedRowCheck != null) {
-          replacedRowCheck.addReachableCode(reach.lockUse());
-        }
-      }
-      statementVersions.addStatement(profile, facts, !effects.isParsingAltered());
-    } else {
-      readLocks.addReads(facts, 0);
-    }
+    tracker.addStatement(profile, facts, reach, !effects.isParsingAltered());
     if (!facts.isPlainRead()) {
       effects.addStatement(profile, findExecutedText(profile), facts, clause);
       // Two transactions that both raise the mode of their lock would deadlock.
       if (profile.canRunCode() && (reach == null || !reach.lockUse().locksTable())) {
-        readLocks.lockDetachedTables(Objects.requireNonNull(effects.getCapture()), connection);
+        tracker.lockDetachedTables(Objects.requireNonNull(effects.getCapture()));
       }
     }
     if (reach != null) {
@@ -356,9 +334,7 @@ public final class OperationWriter {
       StatementFacts facts,
       @Nullable ReturningClause clause) {
     portals.addPortal(portal, profile, clause);
-    if (replacedRowCheck != null) {
-      replacedRowCheck.addStatement(portal, profile, facts);
-    }
+    tracker.addPortal(portal, profile, facts);
   }
 
   private boolean isRuleQuery(Operation operation, StatementProfile profile, StatementFacts facts) {
@@ -374,9 +350,7 @@ public final class OperationWriter {
           'P', describe.portal(), portals.filterReplies(describe.portal(), handler));
     } else if (operation instanceof Operation.ClosePortal close) {
       portals.removePortal(close.portal());
-      if (replacedRowCheck != null) {
-        replacedRowCheck.removePortal(close.portal());
-      }
+      tracker.removePortal(close.portal());
       connection.writeClose('P', close.portal(), handler);
     } else if (operation instanceof Operation.Echo echo) {
       replies.addLocalReply(index, echo.messages());
@@ -453,9 +427,7 @@ public final class OperationWriter {
       int index, String portal, int maxRows, ReplyCollector.OperationHandler handler) {
     TransactionCapture capture = effects.getCapture();
     StatementProfile profile = portals.findSpecialStatement(portal);
-    if (replacedRowCheck != null) {
-      replacedRowCheck.addExecution(portal, maxRows);
-    }
+    tracker.addExecution(portal, maxRows);
     if (profile == null && !portal.isEmpty()) {
       effects.getTrace().resume();
     } else if (profile != null && profile.readsStandardInput()) {
@@ -592,21 +564,8 @@ public final class OperationWriter {
     }
   }
 
-  /**
-   * As {@link CapturedChanges#buildWriteset}, with the versions of its isolation level. {@code
-   * holderFilter} then applies at READ COMMITTED.
-   */
-  CompletableFuture<@Nullable Writeset> buildWriteset(
-      CapturedChanges changes, long snapshotVersion, CapturedChanges.VersionAssigner holderFilter) {
-    CapturedChanges.VersionAssigner assigner =
-        readLocks.wrapFilter(holderFilter, changes.isLarge());
-    return statementVersions == null
-        ? changes.buildWriteset(snapshotVersion, assigner)
-        : statementVersions.buildWriteset(changes, assigner);
-  }
-
-  @Nullable ReplacedRowCheck getReplacedRowCheck() {
-    return replacedRowCheck;
+  StatementTracker getTracker() {
+    return tracker;
   }
 
   TransactionEffects getEffects() {

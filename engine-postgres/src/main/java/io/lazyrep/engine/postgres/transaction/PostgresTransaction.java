@@ -4,135 +4,65 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.Completion;
-import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
-import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.runtime.Cancellable;
-import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.analysis.ProfileCache;
 import io.lazyrep.engine.postgres.apply.SnapshotGate;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ExecutionErrors;
-import io.lazyrep.engine.postgres.connection.PostgresException;
-import io.lazyrep.engine.postgres.home.EarlyLockReleases;
-import io.lazyrep.engine.postgres.home.InPlaceCommitter;
-import io.lazyrep.engine.postgres.home.LockConflicts;
-import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.engine.postgres.pool.BackendPool;
 import io.lazyrep.engine.postgres.pool.Borrower;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
-import io.lazyrep.engine.postgres.pool.RelationLock;
-import io.lazyrep.engine.postgres.reply.ReplyCollector;
-import io.lazyrep.engine.postgres.server.ReloadMonitor;
 import io.lazyrep.engine.postgres.session.ClientSettings;
-import io.lazyrep.engine.postgres.session.ParameterChanges;
-import io.lazyrep.engine.postgres.session.SessionVariables;
-import io.lazyrep.pgwire.FrontendMessages;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
-import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt of a client transaction. Each run is one write to the backend and one reply.
- *
- * <p>{@code VACUUM} runs without {@code BEGIN}. All else runs in a transaction block, which {@link
- * TransactionFinisher} ends.
+ * The life cycle of one attempt of a client transaction: its {@link TransactionState} and its
+ * backend. {@link RunExecutor} runs its statements, and a {@link LockProtocol} protects its locks.
  */
-public final class PostgresTransaction
-    implements EngineTransaction, Borrower, ReplyCollector.Listener {
-  private enum State {
-    /** Waits for the next run. */
-    IDLE,
-    /** Waits for a backend and its settings. */
-    ACQUIRING,
-    RUNNING,
-    /** Has run its last statement, and builds its outcome. */
-    FINISHING,
-    AWAITING_VERDICT,
-    /** The backend commits, and only its reply decides the outcome. */
-    COMMITTING,
-    ENDED
-  }
-
+public final class PostgresTransaction implements EngineTransaction, Borrower {
   private final TransactionServices services;
   private final TransactionStart start;
-  private final ReplyCollector replies = new ReplyCollector(this);
-  private final SessionVariables variables;
+  private final RunReporter reporter;
   private final FinishPreviewer previewer;
   private final BiConsumer<List<Operation>, Boolean> restarter;
-  private @Nullable SnapshotGuard snapshotGuard;
-  private boolean isCancelRequested;
-  private @Nullable TransactionListener listener;
+  private final CertifiedLocks certifiedLocks;
+  private LockProtocol protocol;
   private ClientSettings settings;
-  private State state = State.IDLE;
+  private TransactionState state = TransactionState.IDLE;
+  private Run run = Run.NONE;
+  private Use use = Use.AUTOCOMMIT;
+  private boolean isCancelRequested;
+
+  /** Null before it is acquired, and after its release. */
   private @Nullable PooledBackend backend;
-  private @Nullable OperationWriter writer;
-  private @Nullable NoticeHandler notices;
-  private long snapshotVersion;
-  private boolean isInteractive;
-  private boolean isMaintenance;
-  private boolean hasStreamedOutput;
 
-  /** Whether the backend has run nothing since {@link #checkConfiguration}. */
-  private boolean isConfigurationChecked;
+  /** Present from the start of the first run. */
+  private @Nullable RunExecutor executor;
 
-  /** False once a run has ended, or has made a call that must not be repeated. */
-  private boolean isRestartable = true;
-
-  /** Present once it has ended by {@link #trySuspend} or {@link #tryRepeatAfterApply}. */
+  /** Present once it has ended by {@link #suspend}. */
   private @Nullable Cancellable suspension;
 
-  /** Whether {@link StaleWaiterDetector} has listed its run, whose results must be discarded. */
-  private boolean isStaleWaiter;
-
-  /** Whether a run has ended, so that its client can rely on a lock. */
-  private boolean hasCompletedRun;
-
-  /** Whether the agent waits for a completion. */
-  private boolean isCompletionPending;
-
-  /** The outcome of an abort between two runs. */
-  private @Nullable Outcome pendingOutcome;
-
-  private @Nullable ParameterChanges parameterChanges;
-  private List<Operation> operations = List.of();
-  private ProfileCache.@Nullable Entry[] entries = new ProfileCache.Entry[0];
-  private boolean finishes;
-  private @Nullable TransactionFinisher finisher;
-
-  /** Present once it has released row locks at home before its commit. */
-  private EarlyLockReleases.@Nullable Release earlyRelease;
-
-  /** Present once the current run has begun to wait for the early releases of others. */
-  private @Nullable CompletableFuture<Void> earlyReleaseWait;
-
-  /** The early releases of table locks that overlap the current run. */
-  private final Set<EarlyLockReleases.Release> tableLockReleases = new HashSet<>(0);
-
-  /** The last early release that has ended a lock wait of this transaction. */
-  private EarlyLockReleases.@Nullable Release awaitedRelease;
-
-  /**
-   * Whether it or an earlier execution of its first run has ended by {@link #tryRepeatAfterApply}.
-   */
-  private boolean hasRepeatedAfterApply;
-
-  /** Null unless the transaction is at home. */
-  private @Nullable HomeCommit homeCommit;
+  /** How the transaction uses its backend. The first run decides that. */
+  private enum Use {
+    AUTOCOMMIT,
+    /** It can wait for its client or, at home, for a lock, and leaves the reserve to others. */
+    INTERACTIVE,
+    /** One command outside a transaction block. */
+    MAINTENANCE
+  }
 
   /** {@code restarter} repeats the first run in a new transaction, after this one has ended. */
   public PostgresTransaction(
@@ -140,98 +70,83 @@ public final class PostgresTransaction
       TransactionStart start,
       TransactionListener listener,
       BiConsumer<List<Operation>, Boolean> restarter) {
-    this.restarter = restarter;
     this.services = services;
     this.start = start;
-    this.listener = listener;
+    this.restarter = restarter;
+    reporter = new RunReporter(listener);
     previewer = new FinishPreviewer(services.getCommitPredictor());
-    variables = new SessionVariables(start.state().variables());
     settings = services.findSettings(start.state(), start.state().settings());
-    snapshotVersion = services.getAppliedVersion();
-    if (start.isAtHome()) {
-      keepLocks();
-    }
+    certifiedLocks = new CertifiedLocks(this, services, start, previewer);
+    protocol = certifiedLocks;
   }
 
   /** Must precede the first run, if that repeats the one of {@code previous}. */
   public void inheritState(PostgresTransaction previous) {
-    hasRepeatedAfterApply = previous.hasRepeatedAfterApply;
-    if (previous.isAtHome()) {
-      keepLocks();
-    }
+    certifiedLocks.inheritState(previous.certifiedLocks);
   }
 
   @Override
-  public void run(List<Operation> runOperations, boolean finish) {
-    ProfileCache.@Nullable Entry[] runEntries = new ProfileCache.Entry[0];
+  public void run(List<Operation> operations, boolean finish) {
+    ProfileCache.@Nullable Entry[] entries = Run.NONE.entries();
     try {
-      runEntries = services.getProfiles().findEntries(runOperations);
+      entries = services.getProfiles().findEntries(operations);
     } catch (SqlErrorException exception) {
       abortWith(exception.getError());
     }
-    run(runOperations, runEntries, finish);
+    run(operations, entries, finish);
   }
 
   public void run(
-      List<Operation> runOperations, ProfileCache.@Nullable Entry[] runEntries, boolean finish) {
-    isCompletionPending = true;
-    if (pendingOutcome != null) {
-      reportAbort(pendingOutcome);
+      List<Operation> operations, ProfileCache.@Nullable Entry[] entries, boolean finish) {
+    if (!reporter.beginRequest(getSnapshotVersion())) {
       return;
     }
-    if (!runOperations.isEmpty()) {
+    if (!operations.isEmpty()) {
       previewer.recordContinuation();
     }
-    if (homeCommit != null) {
-      homeCommit.beginRun();
-    }
-    operations = runOperations;
-    entries = runEntries;
-    finishes = finish;
-    earlyReleaseWait = null;
+    run = new Run(operations, entries, finish);
+    protocol.beginRun();
     CompletableFuture<Void> rollbacks =
-        isAtHome() && !runOperations.isEmpty() && (writer == null || !writer.isCopying())
+        isAtHome() && !operations.isEmpty() && !isCopying()
             ? services.getPool().getLockReleases().findPendingRollbacks()
             : null;
-    if (rollbacks == null) {
+    if (!delayRun(rollbacks, this::startRun)) {
       startRun();
-    } else {
-      state = State.ACQUIRING;
-      continueAfter(rollbacks, rolledBack -> startRun());
     }
   }
 
   private void startRun() {
-    if (writer == null) {
+    if (executor == null) {
       acquireBackend();
-    } else if (snapshotGuard == null
-        || !(snapshotGuard.isUnused() || start.isReadCommitted())
-        || !awaitGate(this::startRun)) {
-      sendOperations();
+    } else if (!executor.mayTakeSnapshot() || !delayRun(findGateOpening(), this::startRun)) {
+      executor.sendRun();
     }
   }
 
-  /** Returns false, and does not run {@code continuation}, if the snapshot gate is open. */
-  private boolean awaitGate(Runnable continuation) {
+  /** Returns null if the snapshot gate is open. */
+  private @Nullable CompletableFuture<Void> findGateOpening() {
     SnapshotGate gate = services.getDatabase().getSnapshotGate();
-    CompletableFuture<Void> opening =
-        start.isReadCommitted() ? gate.getParallelBatchEnd() : gate.getOpening();
-    if (opening != null) {
-      state = State.ACQUIRING;
-      continueAfter(opening, opened -> continuation.run());
+    return start.isReadCommitted() ? gate.getParallelBatchEnd() : gate.getOpening();
+  }
+
+  /** Returns false, and does not run {@code continuation}, if {@code event} is null. */
+  private boolean delayRun(@Nullable CompletableFuture<Void> event, Runnable continuation) {
+    if (event != null) {
+      changeState(TransactionState.ACQUIRING);
+      continueAfter(event, completed -> continuation.run());
     }
-    return opening != null;
+    return event != null;
   }
 
   private void acquireBackend() {
-    state = State.ACQUIRING;
-    // A statement at home can wait for a lock, and must leave the reserve to others.
-    isInteractive = !finishes || isAtHome();
-    isMaintenance =
-        finishes && !start.isExplicit() && ProfileCache.isOneMaintenanceCommand(entries);
-    if (isMaintenance) {
+    changeState(TransactionState.ACQUIRING);
+    use = !run.finishes() || isAtHome() ? Use.INTERACTIVE : Use.AUTOCOMMIT;
+    if (run.finishes()
+        && !start.isExplicit()
+        && ProfileCache.isOneMaintenanceCommand(run.entries())) {
+      use = Use.MAINTENANCE;
       settings = settings.toReadOnly();
-    } else if (finishes && ProfileCache.isOneRoleChange(entries)) {
+    } else if (run.finishes() && ProfileCache.isOneRoleChange(run.entries())) {
       // The session may have lost the right to its current role.
       settings = settings.removeRole();
     }
@@ -249,589 +164,47 @@ public final class PostgresTransaction
   public void onAcquired(PooledBackend acquired) {
     backend = acquired;
     if (acquired.settings == settings) {
-      beginTransaction(acquired);
+      beginTransaction();
     } else {
-      continueAfter(acquired.applySettings(settings), ignored -> beginTransaction(acquired));
+      continueAfter(acquired.applySettings(settings), applied -> beginTransaction());
     }
   }
 
-  private void beginTransaction(PooledBackend acquired) {
-    if (awaitGate(() -> beginTransaction(acquired))) {
-      return;
+  private void beginTransaction() {
+    if (!delayRun(findGateOpening(), this::beginTransaction)) {
+      executor = new RunExecutor(this, services, start, getBackend());
+      executor.sendRun();
     }
-    AnalysisContext context = new AnalysisContext(settings, services.getPool());
-    writer = new OperationWriter(services, start, context, acquired, replies, variables);
-    // The server takes the snapshot later, so it includes at least this version.
-    snapshotVersion = services.getAppliedVersion();
-    parameterChanges = new ParameterChanges(acquired.connection.getReportedParameters());
-    notices =
-        new NoticeHandler(
-            this,
-            services.getAgentCalls(),
-            acquired.connection.getProcessId(),
-            start.session(),
-            writer.getEffects(),
-            replies,
-            variables);
-    acquired.connection.setNoticeListener(notices::onNotice);
-    if (!isMaintenance) {
-      snapshotGuard =
-          new SnapshotGuard(
-              services.getDatabase().getSnapshotGate(), acquired.connection, snapshotVersion);
-      writer.writeBegin(snapshotGuard);
-      if (start.mode() == TransactionStart.Mode.GROUP
-          && services.getDatabase().getCatalog().hasDeferrableTriggers()) {
-        writer.writeCommand("SET CONSTRAINTS ALL IMMEDIATE", 0);
-      }
-    }
-    sendOperations();
-  }
-
-  private void sendOperations() {
-    state = State.RUNNING;
-    isConfigurationChecked = false;
-    recordTableLockReleases();
-    getBackend().busySinceNanos = services.getScheduler().getNanoTime();
-    boolean wasCopying = getWriter().isCopying();
-    if (replies.getError() != null) {
-      // The copy failed between two runs.
-      onCopyDecided(false);
-      return;
-    }
-    if (snapshotGuard != null && start.isReadCommitted()) {
-      snapshotVersion = services.getAppliedVersion();
-      snapshotGuard.beginRunWithoutParallelBatches();
-    } else if (snapshotGuard != null) {
-      snapshotGuard.beginRun();
-    }
-    getWriter().writeOperations(operations, entries);
-    sendRequests(wasCopying);
-  }
-
-  private void sendRequests(boolean wasCopying) {
-    BackendConnection connection = getBackend().connection;
-    watchLockWaits();
-    if (getWriter().isPaused()) {
-      connection.writeSync(
-          replies.createSyncHandler(
-              operations.size() - 1,
-              () -> {
-                if (state == State.RUNNING) {
-                  getWriter().resume();
-                  sendRequests(false);
-                }
-              }));
-      connection.flush();
-    } else if (!getWriter().isCopying()) {
-      endSegment();
-    } else if (wasCopying && !replies.awaitsCopyStart()) {
-      connection.flushAndThen(() -> onCopyDecided(replies.getError() == null));
-    } else {
-      // A backend that copies ignores Sync, so the segment stays open until the copy ends.
-      connection.writeWithoutReply(FrontendMessages::writeFlush);
-      connection.flush();
-    }
-  }
-
-  private void watchLockWaits() {
-    ReplacedRowCheck replacedRowCheck = getWriter().getReplacedRowCheck();
-    if (replacedRowCheck != null && replacedRowCheck.mayQueryAfterWait()) {
-      services.getStaleWaiterDetector().addRun(this);
-    }
-  }
-
-  @Override
-  public void onError() {
-    // The agent has ordered the start of the run after the earlier commits, except in a COPY.
-    if (backend != null
-        && hasCompletedRun
-        && (getWriter().isCopying()
-            || services.getScheduler().getNanoTime() - backend.busySinceNanos
-                > StaleWaiterDetector.SAMPLE_INTERVAL.toNanos())) {
-      abortStaleWaiters();
-    }
-  }
-
-  @Override
-  public void abortStaleWaiters() {
-    for (PostgresTransaction waiter :
-        services.getStaleWaiterDetector().listStaleWaiters(this, services.getAppliedVersion())) {
-      waiter.isStaleWaiter = true;
-      // The caller can be iterating over the pool's backends.
-      services.getScheduler().execute(() -> waiter.abortWith(ExecutionErrors.STALE_LOCK_WAITER));
-    }
-  }
-
-  @Override
-  public void onCopyDecided(boolean hasStarted) {
-    if (state != State.RUNNING) {
-      return;
-    }
-    if (hasStarted) {
-      continueWhenUncancelled(
-          () -> {
-            if (replies.getError() == null) {
-              completeRun(new Outcome.CopyIn());
-            } else {
-              state = State.RUNNING;
-              onCopyDecided(false);
-            }
-          });
-    } else {
-      getWriter().failCopy("the copy has failed");
-      endSegment();
-    }
-  }
-
-  private void recordCost() {
-    ProfileCache.recordRun(
-        entries,
-        services.getScheduler().getNanoTime() - getBackend().busySinceNanos,
-        hasStreamedOutput);
-  }
-
-  private void endSegment() {
-    BackendConnection connection = getBackend().connection;
-    if (finishes && !isMaintenance) {
-      finisher =
-          new TransactionFinisher(
-              this, services, start, getBackend(), getWriter(), snapshotVersion);
-      if (connection.isIdle()
-          && connection.getTransactionStatus() == 'T'
-          && !getWriter().getEffects().needsExtraction()) {
-        // The agent already has everything that a round trip could tell.
-
-        continueWhenUncancelled(this::onSegmentEnd);
-        return;
-      }
-      ReplacedRowCheck replacedRowCheck = getWriter().getReplacedRowCheck();
-      if (replacedRowCheck != null) {
-        replacedRowCheck.addDeferredChecks();
-        watchLockWaits();
-      }
-      finisher.writeStatements(operations.size());
-    }
-    connection.writeSync(
-        replies.createSyncHandler(
-            finishes ? operations.size() : Math.max(0, operations.size() - 1),
-            () -> {
-              if (state == State.RUNNING) {
-                continueWhenUncancelled(this::onSegmentEnd);
-              }
-            }));
-    connection.flush();
-  }
-
-  private void continueWhenUncancelled(Runnable continuation) {
-    state = State.FINISHING;
-    getBackend()
-        .stopCancelling(
-            () -> {
-              if (state == State.FINISHING) {
-                continuation.run();
-              }
-            });
   }
 
   /** No statement has read a row, so the client has seen nothing of the snapshot. */
-  private void onPartialSnapshot(boolean isRepeatable) {
-    if (isCancelRequested || !isRepeatable || hasStreamedOutput) {
+  void onPartialSnapshot(boolean isRepeatable) {
+    if (isCancelRequested || !isRepeatable || reporter.hasStreamedOutput()) {
       abortWith(isCancelRequested ? ExecutionErrors.CANCELED : ExecutionErrors.BLOCKED_APPLIER);
     } else {
       end();
-      restarter.accept(operations, finishes);
-    }
-  }
-
-  private void onSegmentEnd() {
-    if (snapshotGuard != null) {
-      snapshotGuard.endRun(replies.getError() != null);
-      if (snapshotGuard.isPartial()) {
-        onPartialSnapshot(snapshotGuard.isRepeatable());
-        return;
-      }
-    }
-    StaleWaiterDetector detector = services.getStaleWaiterDetector();
-    if (detector.hasWaited(this)) {
-      // The holder's error has arrived, but this iteration of the event loop can read it later.
-      continueAfter(
-          CompletableFuture.runAsync(() -> detector.removeRun(this), services.getScheduler()),
-          removed -> onSegmentEnd());
-      return;
-    }
-    detector.removeRun(this);
-    if (isStaleWaiter) {
-      abortWith(ExecutionErrors.STALE_LOCK_WAITER);
-      return;
-    }
-    CompletableFuture<Void> release = Objects.requireNonNull(notices).releaseSequenceLeases();
-    if (release != null) {
-      continueAfter(release, released -> onSegmentEnd());
-      return;
-    }
-    if (tryRepeatAfterApply()) {
-      return;
-    }
-    if (!tableLockReleases.isEmpty()) {
-      continueAfter(
-          services.getPool().readRelationLocks(getBackend()), this::checkTableLockReleases);
-      return;
-    }
-    if (earlyReleaseWait == null && awaitEarlyReleases()) {
-      return;
-    }
-    if (getWriter().getSnapshotCheck().needsAnalyses(snapshotVersion)) {
-      continueAfter(getWriter().getSnapshotCheck().completeAnalyses(), analyzed -> onSegmentEnd());
-      return;
-    }
-    if (replies.getError() == null && getWriter().getSnapshotCheck().needsLocks(snapshotVersion)) {
-      continueAfter(
-          getWriter().getSnapshotCheck().readLocks(start.isPinned()), read -> onSegmentEnd());
-      return;
-    }
-    ReplacedRowCheck replacedRowCheck = getWriter().getReplacedRowCheck();
-    if (replacedRowCheck != null && replacedRowCheck.needsLocks()) {
-      continueAfter(replacedRowCheck.readLocks(), read -> onSegmentEnd());
-      return;
-    }
-    ReloadMonitor reloadMonitor = services.getReloadMonitor();
-    if (reloadMonitor != null && needsConfigurationCheck()) {
-      checkConfiguration(reloadMonitor);
-      return;
-    }
-    BackendConnection connection = getBackend().connection;
-    recordCost();
-    PostgresException error = replies.getError();
-    if (!getWriter().getEffects().checkCaptureAfterRun()
-        || !getWriter().getSnapshotCheck().isSnapshotValid(snapshotVersion)) {
-      abortWith(ExecutionErrors.SCHEMA_CHANGED);
-    } else if (replacedRowCheck != null && replacedRowCheck.mayHaveSkippedRow(error)) {
-      abortWith(
-          error != null && error.getSqlState().equals(SqlError.QUERY_CANCELED)
-              ? error.toSqlError()
-              : ExecutionErrors.BLOCKED_APPLIER);
-    } else if (error != null && ExecutionErrors.isStaleStatement(error, connection)) {
-      connection.clearStatementCache();
-      abortWith(ExecutionErrors.SCHEMA_CHANGED);
-    } else if (error != null && ExecutionErrors.isStorageFailure(error)) {
-      abortWith(ExecutionErrors.createStorageFailure(error));
-    } else if (error != null && !finishes && connection.getTransactionStatus() == 'I') {
-      // BEGIN itself has failed, so a later run would be outside any transaction.
-      abortWith(error.toSqlError());
-    } else if (error != null) {
-      int index = Math.min(replies.getErrorIndex(), operations.size() - (finishes ? 0 : 1));
-      variables.undoFrom(index);
-      completeRun(ExecutionErrors.createFailed(Math.max(0, index), error, start.isExplicit()));
-    } else if (finisher != null) {
-      finisher.finish();
-    } else if (finishes) {
-      completeRun(new Outcome.Finished(null, null, start.isPinned(), false));
-    } else {
-      TransactionEffects effects = getWriter().getEffects();
-      if (connection.getTransactionStatus() == 'T'
-          && effects.hasSessionEffects()
-          && effects.getSettingTracker().mayHaveSetIdleTimeout()) {
-        continueAfter(effects.getSettingTracker().readIdleTimeout(), this::completeOpenRun);
-      } else {
-        completeOpenRun(null);
-      }
-    }
-  }
-
-  /** Returns whether the result of the run is withheld. See {@link EarlyLockReleases}. */
-  private boolean awaitEarlyReleases() {
-    ReplacedRowCheck locks = getWriter().getReplacedRowCheck();
-    EarlyLockReleases releases = services.getEarlyLockReleases();
-    if (locks == null
-        || replies.getError() != null
-        || releases.findPendingEnd(locks::mayHaveLockedRow) == null) {
-      return false;
-    }
-    boolean mustRepeat = locks.mayQueryAfterWait() && canRepeatRun();
-    CompletableFuture<Void> wait = new CompletableFuture<>();
-    earlyReleaseWait = wait;
-    continueAfter(wait, ended -> onSegmentEnd());
-    continueAfter(
-        locks.canReadLocks() ? locks.readLocks() : CompletableFuture.<Void>completedFuture(null),
-        read -> {
-          CompletableFuture<Void> end = releases.findPendingEnd(locks::mayHaveLockedRow);
-          if (end == null) {
-            wait.complete(null);
-            return;
-          }
-          end.thenRunAsync(
-              () -> {
-                isStaleWaiter |= mustRepeat && !wait.isDone();
-                wait.complete(null);
-              },
-              services.getScheduler());
-        });
-    return true;
-  }
-
-  /** Runs {@code rollback}, after which its writeset is submitted, once the waiters know of it. */
-  void announceEarlyRelease(Set<String> rowLockTables, Runnable rollback) {
-    int processId = getBackend().connection.getProcessId();
-    CompletableFuture<Map<Integer, List<Integer>>> blockersByWaiter =
-        services.getPool().readBlockersByWaiter().exceptionally(failure -> Map.of());
-    continueAfter(
-        services
-            .getPool()
-            .readRelationLocks(getBackend())
-            .thenCombine(blockersByWaiter, (locks, blockers) -> locks),
-        locks -> {
-          earlyRelease =
-              services
-                  .getEarlyLockReleases()
-                  .addRelease(rowLockTables, locks, services.getDatabase().getCatalog());
-          for (PooledBackend other : services.getPool().getBackends()) {
-            if (other.borrower instanceof PostgresTransaction waiter
-                && waiter.state == State.RUNNING) {
-              waiter.recordTableLockReleases();
-              List<Integer> blockerIds =
-                  blockersByWaiter.join().get(other.connection.getProcessId());
-              if (blockerIds != null && blockerIds.contains(processId)) {
-                waiter.awaitedRelease = earlyRelease;
-              }
-            }
-          }
-          rollback.run();
-        });
-  }
-
-  private void recordTableLockReleases() {
-    if (start.isReadCommitted()) {
-      tableLockReleases.addAll(services.getEarlyLockReleases().listTableLockReleases());
-    }
-  }
-
-  /** Aborts a run that can have passed a table lock before the commit of its holder. */
-  private void checkTableLockReleases(List<RelationLock> locks) {
-    ReplacedRowCheck check = getWriter().getReplacedRowCheck();
-    boolean isIncomplete = check != null && check.mayHaveReleasedTableLock();
-    EarlyLockReleases.Release passed =
-        tableLockReleases.stream()
-            .filter(
-                release ->
-                    release.blocksAny(locks) || (isIncomplete && release.locksExistingTable()))
-            .findAny()
-            .orElse(null);
-    tableLockReleases.clear();
-    if (passed == null) {
-      onSegmentEnd();
-    } else {
-      // An earlier retry would be aborted again.
-      continueAfter(
-          passed.getWaitEnd().thenRunAsync(() -> {}, services.getScheduler()),
-          ended ->
-              abortWith(
-                  isCancelRequested
-                      ? ExecutionErrors.CANCELED
-                      : ExecutionErrors.STALE_LOCK_WAITER));
-    }
-  }
-
-  /**
-   * Repeats a first run that has waited for an early release, and has no locks left that would show
-   * it. One repetition suffices: a later holder has locked after this run, and can follow it.
-   */
-  private boolean tryRepeatAfterApply() {
-    if (awaitedRelease == null
-        || hasRepeatedAfterApply
-        || !start.isReadCommitted()
-        || isMaintenance
-        || !canRepeatRun()
-        || getBackend().connection.getTransactionStatus() == 'T'
-        || ReplacedRowCheck.isInterruption(replies.getError())) {
-      return false;
-    }
-    hasRepeatedAfterApply = true;
-    end();
-    CompletableFuture<Void> waitEnd = awaitedRelease.getWaitEnd().copy();
-    Runnable restart = () -> restarter.accept(operations, finishes);
-    suspension = () -> waitEnd.cancel(false);
-    waitEnd.thenRun(() -> suspension = services.getScheduler().schedule(Duration.ZERO, restart));
-    return true;
-  }
-
-  private void closeEarlyRelease() {
-    if (earlyRelease != null) {
-      earlyRelease.close();
+      restarter.accept(run.operations(), run.finishes());
     }
   }
 
   /** Whether this is the first run, and its client would not notice a repetition. */
-  private boolean canRepeatRun() {
-    return isRestartable && !hasStreamedOutput && !isCancelRequested && !start.isPinned();
-  }
-
-  /** Returns the error of {@link LockConflicts} for the current run, or null. */
-  private @Nullable SqlError findLockConflict() {
-    InPlaceCommitter committer = services.getInPlaceCommitter();
-    LockConflicts conflicts = committer.getLockConflicts();
-    if (!isAtHome()
-        || start.isReadCommitted()
-        || !canRepeatRun()
-        || (committer.getReleasedVersion() <= snapshotVersion && !conflicts.expectsRetry())) {
-      return null;
-    }
-    Writeset writeset = previewer.findWriteset(getWriter(), snapshotVersion);
-    String table = writeset == null ? null : conflicts.checkRun(start.session(), writeset);
-    return table == null ? null : ExecutionErrors.createRowConflict(table);
-  }
-
-  private boolean needsConfigurationCheck() {
-    return !isConfigurationChecked
-        && replies.getError() == null
-        && getBackend().connection.getTransactionStatus() != 'E'
-        && (finishes || (snapshotGuard != null && snapshotGuard.hasTakenSnapshot()));
-  }
-
-  /** Withholds the outcome of the run until the configuration that it has used is checked. */
-  private void checkConfiguration(ReloadMonitor monitor) {
-    isConfigurationChecked = true;
-    continueAfter(
-        getBackend()
-            .connection
-            .query(ReloadMonitor.LOAD_TIME_QUERY)
-            .thenCompose(monitor::checkLoadTime)
-            .handle((checked, failure) -> failure == null),
-        isAccepted -> {
-          if (isAccepted) {
-            onSegmentEnd();
-          } else {
-            abortWith(ExecutionErrors.ENGINE_FAILED);
-          }
-        });
-  }
-
-  private void completeOpenRun(@Nullable String idleTimeout) {
-    SqlError conflict = findLockConflict();
-    if (conflict != null) {
-      pendingOutcome = new Outcome.Aborted(conflict);
-      end();
-      // As a failure of the statement, it makes the losers of the row take turns.
-      reportAbort(ExecutionErrors.createFailed(0, conflict));
-      return;
-    }
-    boolean hasEffects = getWriter().getEffects().getCapture() != null;
-    completeRun(new Outcome.Open(hasEffects, buildPreview(), idleTimeout));
-  }
-
-  private Outcome.@Nullable Finished buildPreview() {
-    FinishPreviewer.PrecomputedWriteset preview =
-        start.mode() == TransactionStart.Mode.NORMAL && !start.isPinned() && !hasChangedParameters()
-            ? previewer.buildPreview(entries, getWriter(), snapshotVersion)
-            : null;
-    if (preview == null) {
-      return null;
-    }
-    Writeset writeset = preview.writeset();
-    if (homeCommit == null || writeset == null) {
-      return new Outcome.Finished(writeset, null, false, false);
-    }
-    if (homeCommit.needsQueue(writeset)) {
-      return null;
-    }
-    Writeset filtered = homeCommit.createHolderFilter().assignVersions(writeset).getNow(null);
-    return filtered == null
-        ? null
-        : new Outcome.Finished(
-            homeCommit.offerWriteset(preview.changes(), filtered), null, false, false);
+  boolean canRepeatRun() {
+    return reporter.isFirstRunRepeatable() && !isCancelRequested && !start.isPinned();
   }
 
   @Override
-  public void keepLocks() {
-    if (homeCommit == null) {
-      homeCommit = new HomeCommit(this, services.getInPlaceCommitter(), start.isReadCommitted());
+  public boolean trySuspend() {
+    if (state != TransactionState.RUNNING || !canRepeatRun() || isMaintenance() || isCopying()) {
+      return false;
     }
+    suspend(services.getPool().getLockWaiters()::add);
+    return true;
   }
 
-  @Override
-  public void submitPreview() {
-    if (state == State.IDLE && (homeCommit == null || !homeCommit.prepareOffer())) {
-      end();
-    }
-  }
-
-  @Override
-  public void commitInPlace(long version) {
-    listener = null;
-    if (earlyRelease != null) {
-      earlyRelease.recordCommit(version, services.getAppliedVersion());
-    }
-    submitPreview();
-  }
-
-  @Override
-  public boolean isAtHome() {
-    return homeCommit != null;
-  }
-
-  HomeCommit getHomeCommit() {
-    return Objects.requireNonNull(homeCommit);
-  }
-
-  @Override
-  public void commitLocalState(long version) {
-    isCompletionPending = true;
-    if (pendingOutcome != null) {
-      reportAbort(pendingOutcome);
-    } else if (state == State.AWAITING_VERDICT) {
-      services.getApplyCoordinator().resolvePendingCommit(this, version);
-    }
-  }
-
-  /** See {@link TransactionFinisher#commit}. */
-  public CompletableFuture<Void> commit(
-      Function<BackendConnection, CompletableFuture<Void>> action) {
-    return getFinisher().commit(action);
-  }
-
-  /** Defers aborts until the result is called, which returns false if the agent has aborted. */
-  BooleanSupplier beginCommit() {
-    State previous = state;
-    state = State.COMMITTING;
-    return () -> {
-      state = previous;
-      return listener != null;
-    };
-  }
-
-  /** See {@link SessionState#UNREPEATABLE_KEY}. */
-  void setUnrepeatable(boolean isUnrepeatable) {
-    variables.update(
-        -1,
-        map ->
-            map.compute(SessionState.UNREPEATABLE_KEY, (key, old) -> isUnrepeatable ? "" : null));
-  }
-
-  Map<String, String> getInitialParameters() {
-    return Objects.requireNonNull(parameterChanges).getInitial();
-  }
-
-  /** Whether the backend has reported a parameter since the transaction began. */
-  boolean hasChangedParameters() {
-    return !Objects.requireNonNull(parameterChanges)
-        .isInitial(getBackend().connection.getReportedParameters());
-  }
-
-  /** Continues with the result of {@code future}, unless the transaction has ended by then. */
-  <T> void continueAfter(CompletableFuture<T> future, Consumer<T> continuation) {
-    future
-        .thenAccept(
-            result -> {
-              if (state != State.ENDED) {
-                continuation.accept(result);
-              }
-            })
-        .exceptionally(
-            failure -> {
-              if (state != State.ENDED) {
-                abortWith(ExecutionErrors.convertFailure(failure));
-              }
-              return null;
-            });
+  /** Ends, and passes the task that repeats the first run to {@code scheduler}. */
+  void suspend(Function<Runnable, Cancellable> scheduler) {
+    end();
+    suspension = scheduler.apply(() -> restarter.accept(run.operations(), run.finishes()));
   }
 
   void completeRun(Outcome outcome) {
@@ -840,105 +213,83 @@ public final class PostgresTransaction
 
   /** Reports {@code outcome}, and those of {@code parameters} that the session does not know. */
   void completeRun(Outcome outcome, Map<String, String> parameters) {
-    Map<String, String> changedParameters =
-        Objects.requireNonNull(parameterChanges)
-            .takeChanges(parameters, getWriter().reportsAllParameters());
-    byte[] output = replies.takeOutput();
-    isRestartable = false;
-    hasCompletedRun = true;
-    replies.clearError();
-    Objects.requireNonNull(notices).endRun(operations.size());
-    operations = List.of();
-    if (outcome instanceof Outcome.Finished finished && finished.writeset() == null) {
-      closeEarlyRelease();
-    }
-    if (outcome instanceof Outcome.Finished finished && finished.awaitsVerdict()) {
-      state = State.AWAITING_VERDICT;
-    } else if (finishes && (homeCommit == null || !homeCommit.prepareOffer())) {
+    byte[] output = getExecutor().takeOutput();
+    Completion completion = getExecutor().takeCompletion(outcome, parameters);
+    boolean finishes = run.finishes();
+    run = new Run(List.of(), Run.NONE.entries(), finishes);
+    if (!finishes) {
+      changeState(TransactionState.IDLE);
+    } else if (protocol.awaitsCommit(outcome)
+        || (outcome instanceof Outcome.Finished finished && finished.awaitsVerdict())) {
+      changeState(TransactionState.AWAITING_VERDICT);
+    } else {
       end();
-    } else {
-      state = State.IDLE;
     }
-    isCompletionPending = false;
-    if (listener != null) {
-      listener.onComplete(
-          output,
-          new Completion(outcome, snapshotVersion, changedParameters, variables.takeChanges()));
-    }
-  }
-
-  void onLockCall(LockCall call, Consumer<Boolean> resultCallback) {
-    isRestartable &= call instanceof LockCall.Claim claim && !claim.isIrreversible();
-    if (listener != null) {
-      listener.onLockCall(call, resultCallback);
-    }
+    reporter.reportCompletion(output, completion);
   }
 
   @Override
-  public void onChunk(byte[] messages) {
-    if (state == State.ENDED || listener == null || isStaleWaiter) {
-      return;
-    }
-    if (getWriter().getSnapshotCheck().isSnapshotValid(snapshotVersion)) {
-      hasStreamedOutput = true;
-      listener.onOutput(messages);
-    } else {
-      abortWith(ExecutionErrors.SCHEMA_CHANGED);
-    }
+  public void keepLocks() {
+    certifiedLocks.keepLocks();
   }
 
   @Override
-  public void setOutputPaused(boolean paused) {
-    if (homeCommit != null) {
-      homeCommit.setOutputPaused(paused);
-    }
-    if (backend != null) {
-      backend.connection.setReadingPaused(
-          paused && (homeCommit == null || !homeCommit.isSubmitted()));
-    }
+  public void submitPreview() {
+    certifiedLocks.submitPreview();
   }
 
   @Override
-  public CompletableFuture<Map<String, String>> readLockSettings() {
-    return state == State.IDLE
-            && backend != null
-            && backend.connection.getTransactionStatus() == 'T'
-            && !getWriter().isCopying()
-        ? TableLookup.readSettings(backend.connection)
-        : EngineTransaction.super.readLockSettings();
+  public void abortStaleWaiters() {
+    certifiedLocks.abortStaleWaiters();
+  }
+
+  @Override
+  public void commitInPlace(long version) {
+    reporter.detachListener();
+    protocol.onCertified(version);
+  }
+
+  @Override
+  public void commitLocalState(long version) {
+    if (reporter.beginRequest(getSnapshotVersion()) && state == TransactionState.AWAITING_VERDICT) {
+      services.getApplyCoordinator().resolvePendingCommit(this, version);
+    }
+  }
+
+  /** See {@link TransactionFinisher#commit}. */
+  CompletableFuture<Void> commit(Function<BackendConnection, CompletableFuture<Void>> action) {
+    return Objects.requireNonNull(getExecutor().getFinisher()).commit(action);
   }
 
   @Override
   public void cancel() {
     isCancelRequested = true;
+    TransactionCapture capture = findCapture();
     if (suspension != null) {
       suspension.cancel();
-      reportAbort(new Outcome.Aborted(ExecutionErrors.CANCELED));
-      return;
-    }
-    TransactionCapture capture = writer == null ? null : writer.getEffects().getCapture();
-    if (state == State.ACQUIRING
-        || (state == State.FINISHING && capture != null && capture.isLarge())) {
+      reporter.reportAbort(new Outcome.Aborted(ExecutionErrors.CANCELED), getSnapshotVersion());
+    } else if (state == TransactionState.ACQUIRING
+        || (state == TransactionState.FINISHING && capture != null && capture.isLarge())) {
       abortWith(ExecutionErrors.CANCELED);
-    } else if (state == State.RUNNING) {
+    } else if (state == TransactionState.RUNNING) {
       getBackend().startCancelling();
-    } else if (state == State.FINISHING && earlyReleaseWait != null) {
-      earlyReleaseWait.complete(null);
-    } else if (state == State.COMMITTING) {
-      getFinisher().cancelCommit(ExecutionErrors.CANCELED);
+    } else if (state == TransactionState.COMMITTING) {
+      cancelCommit(ExecutionErrors.CANCELED);
+    } else {
+      protocol.onCancel();
     }
   }
 
   @Override
   public void abort() {
-    listener = null;
-    closeEarlyRelease();
+    reporter.detachListener();
+    protocol.onAgentAbort();
     if (suspension != null) {
       suspension.cancel();
     }
-    if (state == State.COMMITTING) {
+    if (state == TransactionState.COMMITTING) {
       // The backend may wait for the result of a lock call, and the applier for the backend.
-      getFinisher().cancelCommit(ExecutionErrors.CANCELED);
+      cancelCommit(ExecutionErrors.CANCELED);
     } else {
       end();
     }
@@ -946,95 +297,55 @@ public final class PostgresTransaction
 
   @Override
   public void interruptWith(SqlError error) {
-    if (state == State.COMMITTING) {
-      getFinisher().cancelCommit(error);
+    if (state == TransactionState.COMMITTING) {
+      cancelCommit(error);
     } else {
       abortWith(error);
     }
   }
 
+  /** The commit of a preview has no finisher, and runs no query that could be cancelled. */
+  private void cancelCommit(SqlError error) {
+    TransactionFinisher finisher = getExecutor().getFinisher();
+    if (finisher != null) {
+      finisher.cancelCommit(error);
+    }
+  }
+
   @Override
   public void abortWith(SqlError error) {
-    if (state == State.ENDED || state == State.COMMITTING) {
+    if (state == TransactionState.ENDED || state == TransactionState.COMMITTING) {
       return;
     }
     boolean losesSession = start.isPinned() && !services.getPool().isPinned(start.session());
-    if (state == State.RUNNING) {
-      recordCost();
+    if (state == TransactionState.RUNNING) {
+      getExecutor().recordCost();
     }
-    abortStaleWaiters();
-    closeEarlyRelease();
-    pendingOutcome =
-        losesSession ? new Outcome.SessionLost(error.message()) : new Outcome.Aborted(error);
+    protocol.onEngineAbort();
     end();
-    if (isCompletionPending) {
-      reportAbort(pendingOutcome);
-    }
-  }
-
-  @Override
-  public boolean hasEnded() {
-    return state == State.ENDED;
-  }
-
-  @Override
-  public boolean hasAdvisoryLocks() {
-    return start.hasAdvisoryLocks();
-  }
-
-  @Override
-  public boolean needsBackendForLockTimeout() {
-    return writer != null && writer.getEffects().getLockTimeoutUse().needsBackend();
-  }
-
-  @Override
-  public boolean trySuspend() {
-    if (state != State.RUNNING || !canRepeatRun() || isMaintenance || getWriter().isCopying()) {
-      return false;
-    }
-    end();
-    suspension =
-        services.getPool().getLockWaiters().add(() -> restarter.accept(operations, finishes));
-    return true;
-  }
-
-  @Override
-  public boolean isSuspended() {
-    return suspension != null;
-  }
-
-  private void reportAbort(Outcome outcome) {
-    isCompletionPending = false;
-    if (listener != null) {
-      listener.onComplete(ReplyCollector.NO_MESSAGES, Completion.of(outcome, snapshotVersion));
-    }
+    reporter.reportAbort(
+        losesSession ? new Outcome.SessionLost(error.message()) : new Outcome.Aborted(error),
+        getSnapshotVersion());
   }
 
   void end() {
-    State previous = state;
-    if (previous == State.ENDED) {
+    TransactionState previous = state;
+    if (previous == TransactionState.ENDED) {
       return;
     }
-    state = State.ENDED;
-    services.getStaleWaiterDetector().removeRun(this);
-    if (homeCommit != null) {
-      homeCommit.close();
+    changeState(TransactionState.ENDED);
+    protocol.close();
+    if (executor != null) {
+      executor.close();
     }
-    if (snapshotGuard != null) {
-      snapshotGuard.close();
-    }
-    TransactionCapture capture = writer == null ? null : writer.getEffects().getCapture();
-    if (capture != null) {
-      capture.releaseMemory();
-    }
-    if (backend != null && previous != State.RUNNING && mayHoldAwaitedLocks()) {
+    if (backend != null && previous != TransactionState.RUNNING && mayHoldAwaitedLocks()) {
       // Nobody waits for a running statement, whose cancellation can take long.
       services.getPool().getLockReleases().addRollback(backend.expectRollback());
     }
     previewer.recordEnd();
-    if (previous == State.ACQUIRING && backend == null) {
+    if (previous == TransactionState.ACQUIRING && backend == null) {
       services.getPool().withdraw(this);
-    } else if (previous == State.AWAITING_VERDICT) {
+    } else if (previous == TransactionState.AWAITING_VERDICT) {
       services.getApplyCoordinator().removePendingCommit(this);
     }
     releaseBackend();
@@ -1044,14 +355,95 @@ public final class PostgresTransaction
     PooledBackend released = backend;
     backend = null;
     if (released != null) {
-      if (writer != null) {
-        writer.cleanUp();
-      }
-      if (notices != null) {
-        notices.close();
+      if (executor != null) {
+        executor.detachBackend();
       }
       released.release();
     }
+  }
+
+  void changeState(TransactionState next) {
+    if (!state.canChangeTo(next)) {
+      throw new IllegalStateException(
+          "a transaction cannot change from state=" + state + " to next=" + next);
+    }
+    state = next;
+  }
+
+  /** Continues with the result of {@code future}, unless the transaction has ended by then. */
+  <T> void continueAfter(CompletableFuture<T> future, Consumer<T> continuation) {
+    future
+        .thenAccept(
+            result -> {
+              if (!hasEnded()) {
+                continuation.accept(result);
+              }
+            })
+        .exceptionally(
+            failure -> {
+              if (!hasEnded()) {
+                abortWith(ExecutionErrors.convertFailure(failure));
+              }
+              return null;
+            });
+  }
+
+  @Override
+  public void setOutputPaused(boolean paused) {
+    protocol.setOutputPaused(paused);
+    if (backend != null) {
+      backend.connection.setReadingPaused(paused && !protocol.isPrepared());
+    }
+  }
+
+  @Override
+  public CompletableFuture<Map<String, String>> readLockSettings() {
+    return state == TransactionState.IDLE
+            && backend != null
+            && backend.connection.getTransactionStatus() == 'T'
+            && !isCopying()
+        ? TableLookup.readSettings(backend.connection)
+        : EngineTransaction.super.readLockSettings();
+  }
+
+  @Override
+  public boolean isAtHome() {
+    return protocol.isAtHome();
+  }
+
+  @Override
+  public boolean hasEnded() {
+    return state == TransactionState.ENDED;
+  }
+
+  @Override
+  public boolean isSuspended() {
+    return suspension != null;
+  }
+
+  @Override
+  public boolean hasAdvisoryLocks() {
+    return start.hasAdvisoryLocks();
+  }
+
+  @Override
+  public boolean needsBackendForLockTimeout() {
+    return executor != null && getWriter().getEffects().getLockTimeoutUse().needsBackend();
+  }
+
+  @Override
+  public boolean mayHoldAwaitedLocks() {
+    return isAtHome() && findCapture() != null;
+  }
+
+  @Override
+  public boolean isInteractive() {
+    return use == Use.INTERACTIVE;
+  }
+
+  @Override
+  public boolean acceptsCustomSetting(String name) {
+    return SettingTracker.hasDefined(start.state(), name);
   }
 
   @Override
@@ -1064,30 +456,59 @@ public final class PostgresTransaction
     return start.session();
   }
 
-  @Override
-  public boolean mayHoldAwaitedLocks() {
-    return isAtHome() && writer != null && writer.getEffects().getCapture() != null;
+  boolean isMaintenance() {
+    return use == Use.MAINTENANCE;
   }
 
-  @Override
-  public boolean isInteractive() {
-    return isInteractive;
+  boolean isCancelRequested() {
+    return isCancelRequested;
   }
 
-  @Override
-  public boolean acceptsCustomSetting(String name) {
-    return SettingTracker.hasDefined(start.state(), name);
+  boolean isCopying() {
+    return executor != null && getWriter().isCopying();
+  }
+
+  boolean hasBackend() {
+    return backend != null;
+  }
+
+  private @Nullable TransactionCapture findCapture() {
+    return executor == null ? null : getWriter().getEffects().getCapture();
+  }
+
+  private long getSnapshotVersion() {
+    return executor == null ? services.getAppliedVersion() : executor.getSnapshotVersion();
+  }
+
+  TransactionState getState() {
+    return state;
+  }
+
+  Run getRun() {
+    return run;
+  }
+
+  LockProtocol getProtocol() {
+    return protocol;
+  }
+
+  RunReporter getReporter() {
+    return reporter;
+  }
+
+  FinishPreviewer getPreviewer() {
+    return previewer;
   }
 
   PooledBackend getBackend() {
     return Objects.requireNonNull(backend);
   }
 
-  private TransactionFinisher getFinisher() {
-    return Objects.requireNonNull(finisher);
+  RunExecutor getExecutor() {
+    return Objects.requireNonNull(executor);
   }
 
   OperationWriter getWriter() {
-    return Objects.requireNonNull(writer);
+    return getExecutor().getWriter();
   }
 }

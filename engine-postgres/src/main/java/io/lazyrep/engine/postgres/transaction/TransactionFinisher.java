@@ -18,9 +18,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +46,7 @@ final class TransactionFinisher {
   private final PooledBackend backend;
   private final OperationWriter writer;
   private final TransactionEffects effects;
-  private final long snapshotVersion;
+  private final LongSupplier snapshotVersion;
   private @Nullable CompletableFuture<CapturedChanges> extraction;
   private @Nullable CompletableFuture<QueryResult> sessionProbe;
   private @Nullable Map<String, String> newSettings;
@@ -66,7 +66,7 @@ final class TransactionFinisher {
       TransactionStart start,
       PooledBackend backend,
       OperationWriter writer,
-      long snapshotVersion) {
+      LongSupplier snapshotVersion) {
     this.transaction = transaction;
     this.services = services;
     this.start = start;
@@ -98,9 +98,7 @@ final class TransactionFinisher {
 
   /** Continues after that segment has succeeded. */
   void finish() {
-    if (transaction.isAtHome()) {
-      holderFilter = transaction.getHomeCommit().createHolderFilter();
-    }
+    holderFilter = transaction.getProtocol().createVersionAssigner();
     TransactionCapture capture = effects.getCapture();
     if (extraction != null) {
       transaction.continueAfter(extraction, this::finishWithChanges);
@@ -127,8 +125,10 @@ final class TransactionFinisher {
       }
     }
     Map<String, String> committedParameters =
-        transaction.isAtHome() ? predictParameters(mergeReportedSettings()) : null;
-    if (committedParameters != null && changes.canCommitInPlace()) {
+        transaction.getProtocol().canCommitInPlace(changes)
+            ? predictParameters(mergeReportedSettings())
+            : null;
+    if (committedParameters != null) {
       submitWithLocks(changes, committedParameters);
     } else {
       submitWithoutLocks(changes);
@@ -136,18 +136,13 @@ final class TransactionFinisher {
   }
 
   private void submitWithoutLocks(CapturedChanges changes) {
-    if (transaction.isAtHome()) {
-      transaction.announceEarlyRelease(
-          changes.listRowLockTables(), () -> rollBackAndSubmit(changes));
-    } else {
-      rollBackAndSubmit(changes);
-    }
+    transaction.getProtocol().releaseLocksEarly(changes, () -> rollBackAndSubmit(changes));
   }
 
   private void rollBackAndSubmit(CapturedChanges changes) {
     Map<String, String> lookupSettings = mergeReportedSettings();
     if (lookupSettings.equals(start.state().settings())
-        && !transaction.hasChangedParameters()
+        && !transaction.getExecutor().hasChangedParameters()
         && !wasBlockedByOwnLock) {
       submitChanges(changes);
       return;
@@ -180,7 +175,7 @@ final class TransactionFinisher {
 
   /** Returns the ParameterStatus values under {@code settings}, or null if one has been reset. */
   private @Nullable Map<String, String> predictParameters(Map<String, String> settings) {
-    Map<String, String> initial = transaction.getInitialParameters();
+    Map<String, String> initial = transaction.getExecutor().getInitialParameters();
     if (settings.equals(start.state().settings())) {
       return initial;
     }
@@ -211,18 +206,14 @@ final class TransactionFinisher {
 
   /** Leaves the transaction open for its commit in place. */
   private void submitWithLocks(CapturedChanges changes, Map<String, String> parameters) {
-    if (changes.isLarge()) {
-      services.getInPlaceCommitter().prepareEarly(transaction.getHomeCommit());
-    }
+
     buildWithLocks(
         changes,
-        changes.isLarge() ? holderFilter : transaction.getHomeCommit().addQueueWait(holderFilter),
+        transaction.getProtocol().beginBuildWithLocks(changes, holderFilter),
         failure -> submitWithoutLocks(changes),
         writeset -> {
           Writeset offered =
-              writeset == null
-                  ? null
-                  : transaction.getHomeCommit().offerWriteset(changes, writeset);
+              writeset == null ? null : transaction.getProtocol().offerWriteset(changes, writeset);
           transaction.completeRun(
               new Outcome.Finished(offered, newSettings, start.isPinned(), false), parameters);
         });
@@ -252,7 +243,7 @@ final class TransactionFinisher {
   private CompletableFuture<@Nullable Writeset> buildWriteset(
       CapturedChanges changes, CapturedChanges.VersionAssigner assigner) {
     CompletableFuture<@Nullable Writeset> build =
-        writer.buildWriteset(changes, snapshotVersion, assigner);
+        writer.getTracker().buildWriteset(changes, snapshotVersion.getAsLong(), assigner);
     // The next holder of the table lock would block it again, and conflicts with this transaction.
     return wasBlockedByOwnLock ? services.abortKeyBlockers(build) : build;
   }
@@ -304,7 +295,7 @@ final class TransactionFinisher {
 
   /** Commits in the backend with {@code action}, and returns the future of {@code action}. */
   CompletableFuture<Void> commit(Function<BackendConnection, CompletableFuture<Void>> action) {
-    BooleanSupplier endCommit = transaction.beginCommit();
+    transaction.changeState(TransactionState.COMMITTING);
     backend.settings = null;
     backend.isRetired = true;
     CompletableFuture<Void> committed = action.apply(backend.connection);
@@ -325,14 +316,16 @@ final class TransactionFinisher {
                     .thenCombine(
                         effects.getSettingTracker().findLocalObjects(),
                         (result, localObjects) -> {
-                          transaction.setUnrepeatable(
-                              backend.isSeeded || result.getOnlyRow().getBoolean(0));
+                          transaction
+                              .getExecutor()
+                              .setUnrepeatable(
+                                  backend.isSeeded || result.getOnlyRow().getBoolean(0));
                           return localObjects;
                         }))
         .whenComplete(
             (localObjects, failure) -> {
-              boolean isAwaited = endCommit.getAsBoolean();
-              if (failure == null && isAwaited) {
+              transaction.changeState(TransactionState.AWAITING_VERDICT);
+              if (failure == null && transaction.getReporter().hasListener()) {
                 updatePin(localObjects);
                 transaction.completeRun(
                     new Outcome.Finished(null, newSettings, !localObjects.isEmpty(), false));

@@ -1,0 +1,159 @@
+package io.lazyrep.engine.postgres.transaction;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.ExecutionErrors;
+import io.lazyrep.engine.postgres.connection.PostgresException;
+import io.lazyrep.engine.postgres.home.InPlaceCommitter;
+import io.lazyrep.engine.postgres.home.LockConflicts;
+import io.lazyrep.engine.postgres.server.ReloadMonitor;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Withholds the result of one run until it is known to be valid, and then decides its outcome. */
+final class RunVerifier {
+  private final PostgresTransaction transaction;
+  private final TransactionServices services;
+  private final TransactionStart start;
+  private final RunExecutor executor;
+  private final OperationWriter writer;
+  private final BackendConnection connection;
+  private final boolean finishes;
+  private boolean isConfigurationChecked;
+
+  RunVerifier(
+      PostgresTransaction transaction, TransactionServices services, TransactionStart start) {
+    this.transaction = transaction;
+    this.services = services;
+    this.start = start;
+    executor = transaction.getExecutor();
+    writer = executor.getWriter();
+    connection = transaction.getBackend().connection;
+    finishes = transaction.getRun().finishes();
+  }
+
+  /** Starts again after each wait, because a wait can outdate the earlier checks. */
+  void verifyRun() {
+    if (awaitCheck(executor.getNotices().releaseSequenceLeases())
+        || transaction.getProtocol().withholdResult(this::verifyRun)
+        || awaitCheck(startSnapshotCheck())
+        || awaitCheck(startConfigurationCheck())) {
+      return;
+    }
+    executor.recordCost();
+    SqlError abort = findAbort();
+    PostgresException error = executor.getError();
+    TransactionFinisher finisher = executor.getFinisher();
+    if (abort != null) {
+      transaction.abortWith(abort);
+    } else if (error != null) {
+      transaction.completeRun(executor.createFailure(error));
+    } else if (finisher != null) {
+      finisher.finish();
+    } else if (finishes) {
+      transaction.completeRun(new Outcome.Finished(null, null, start.isPinned(), false));
+    } else if (mayHaveSetIdleTimeout()) {
+      transaction.continueAfter(
+          writer.getEffects().getSettingTracker().readIdleTimeout(), this::completeOpenRun);
+    } else {
+      completeOpenRun(null);
+    }
+  }
+
+  private boolean awaitCheck(@Nullable CompletableFuture<Void> check) {
+    if (check != null) {
+      transaction.continueAfter(check, checked -> verifyRun());
+    }
+    return check != null;
+  }
+
+  private @Nullable CompletableFuture<Void> startSnapshotCheck() {
+    SnapshotCheck check = writer.getSnapshotCheck();
+    if (check.needsAnalyses(executor.getSnapshotVersion())) {
+      return check.completeAnalyses();
+    }
+    return executor.getError() == null && check.needsLocks(executor.getSnapshotVersion())
+        ? check.readLocks(start.isPinned())
+        : null;
+  }
+
+  /** Checks the configuration that the run has used, if the server is attached. */
+  private @Nullable CompletableFuture<Void> startConfigurationCheck() {
+    ReloadMonitor monitor = services.getReloadMonitor();
+    if (monitor == null
+        || isConfigurationChecked
+        || executor.getError() != null
+        || connection.getTransactionStatus() == 'E'
+        || !(finishes || executor.hasTakenSnapshot())) {
+      return null;
+    }
+    isConfigurationChecked = true;
+    return connection
+        .query(ReloadMonitor.LOAD_TIME_QUERY)
+        .thenCompose(monitor::checkLoadTime)
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    new SqlErrorException(ExecutionErrors.ENGINE_FAILED)));
+  }
+
+  /** Returns the error that ends the whole transaction instead of the run, or null. */
+  private @Nullable SqlError findAbort() {
+    if (!writer.getEffects().checkCaptureAfterRun()
+        || !writer.getSnapshotCheck().isSnapshotValid(executor.getSnapshotVersion())) {
+      return ExecutionErrors.SCHEMA_CHANGED;
+    }
+    SqlError abort = transaction.getProtocol().findRunAbort();
+    PostgresException error = executor.getError();
+    if (abort != null || error == null) {
+      return abort;
+    } else if (ExecutionErrors.isStaleStatement(error, connection)) {
+      connection.clearStatementCache();
+      return ExecutionErrors.SCHEMA_CHANGED;
+    } else if (ExecutionErrors.isStorageFailure(error)) {
+      return ExecutionErrors.createStorageFailure(error);
+    }
+    // If BEGIN itself has failed, a later run would be outside any transaction.
+    return !finishes && connection.getTransactionStatus() == 'I' ? error.toSqlError() : null;
+  }
+
+  private boolean mayHaveSetIdleTimeout() {
+    TransactionEffects effects = writer.getEffects();
+    return connection.getTransactionStatus() == 'T'
+        && effects.hasSessionEffects()
+        && effects.getSettingTracker().mayHaveSetIdleTimeout();
+  }
+
+  private void completeOpenRun(@Nullable String idleTimeout) {
+    SqlError conflict = findLockConflict();
+    if (conflict != null) {
+      transaction.end();
+      // As a failure of the statement, it makes the losers of the row take turns.
+      transaction.getReporter().reportStatementConflict(conflict, executor.getSnapshotVersion());
+      return;
+    }
+    boolean hasEffects = writer.getEffects().getCapture() != null;
+    transaction.completeRun(
+        new Outcome.Open(hasEffects, transaction.getProtocol().buildPreview(), idleTimeout));
+  }
+
+  /** Returns the error of {@link LockConflicts}, or null. */
+  private @Nullable SqlError findLockConflict() {
+    InPlaceCommitter committer = services.getInPlaceCommitter();
+    LockConflicts conflicts = committer.getLockConflicts();
+    long snapshotVersion = executor.getSnapshotVersion();
+    if (!transaction.isAtHome()
+        || start.isReadCommitted()
+        || !transaction.canRepeatRun()
+        || (committer.getReleasedVersion() <= snapshotVersion && !conflicts.expectsRetry())) {
+      return null;
+    }
+    Writeset writeset = transaction.getPreviewer().findWriteset(writer, snapshotVersion);
+    String table = writeset == null ? null : conflicts.checkRun(start.session(), writeset);
+    return table == null ? null : ExecutionErrors.createRowConflict(table);
+  }
+}

@@ -1,0 +1,43 @@
+package io.lazyrep.engine.postgres.transaction;
+
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.analysis.CodeIndex;
+import io.lazyrep.engine.postgres.analysis.StatementFacts;
+import io.lazyrep.engine.postgres.analysis.StatementProfile;
+import io.lazyrep.engine.postgres.capture.CapturedChanges;
+import io.lazyrep.engine.postgres.capture.TransactionCapture;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the statements of one transaction, to decide how its writeset is certified. */
+interface StatementTracker {
+  /** Must precede each run, except one that continues a {@code COPY}. */
+  void beginRun();
+
+  /**
+   * Must precede each statement.
+   *
+   * @param reach present if {@code facts} are opaque
+   * @param isAnalyzable false if the session's own state can change the statement's meaning
+   */
+  void addStatement(
+      StatementProfile profile,
+      StatementFacts facts,
+      CodeIndex.@Nullable Reach reach,
+      boolean isAnalyzable);
+
+  /** Locks tables that the transaction has read before this attempt. */
+  void lockDetachedTables(TransactionCapture capture);
+
+  /** Must precede the Bind of each statement to {@code portal}. */
+  void addPortal(String portal, StatementProfile profile, StatementFacts facts);
+
+  /** Must precede each Execute. */
+  void addExecution(String portal, int maxRows);
+
+  void removePortal(String portal);
+
+  /** As {@link CapturedChanges#buildWriteset}, with the versions of the isolation level. */
+  CompletableFuture<@Nullable Writeset> buildWriteset(
+      CapturedChanges changes, long snapshotVersion, CapturedChanges.VersionAssigner assigner);
+}
