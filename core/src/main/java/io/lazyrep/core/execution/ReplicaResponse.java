@@ -83,6 +83,12 @@ public sealed interface ReplicaResponse {
   record Queued(long attemptId, boolean awaitsLock) implements ReplicaResponse {}
 
   /**
+   * A {@code COPY FROM STDIN} that is between two Runs has an error, output or a lock call, which
+   * the next Run returns. The dispatcher must not wait for its client's next message.
+   */
+  record CopyPending(long attemptId) implements ReplicaResponse {}
+
+  /**
    * The reply to Submit. A commit is visible at home by now. If the attempt awaited its verdict and
    * has committed, a Done follows, as after a Resolve.
    */

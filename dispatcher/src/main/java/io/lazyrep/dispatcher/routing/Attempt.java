@@ -57,6 +57,7 @@ public final class Attempt {
   private final Executor guard;
   private @Nullable SqlError cancelCause;
   private @Nullable Listener listener;
+  private Runnable copyListener = () -> {};
   private @Nullable OfferedResponse offer;
   private @Nullable Completion preview;
   private long previewNanos;
@@ -430,6 +431,15 @@ public final class Attempt {
     if (receiver != null) {
       guard.execute(() -> receiver.onQueued(this, awaitsLock));
     }
+  }
+
+  /** Sets the receiver of {@link ReplicaResponse.CopyPending}. */
+  public void setCopyListener(Runnable newListener) {
+    copyListener = newListener;
+  }
+
+  void deliverCopyPending() {
+    guard.execute(copyListener);
   }
 
   void deliverLockCall(LockCall call) {

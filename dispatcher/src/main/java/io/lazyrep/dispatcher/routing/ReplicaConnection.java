@@ -360,6 +360,11 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
       drainListener.accept(this, drain);
     } else if (message instanceof ReplicaResponse.HomeNamed named) {
       completeLookup(named.requestId(), message);
+    } else if (message instanceof ReplicaResponse.CopyPending pending) {
+      Attempt attempt = attempts.get(pending.attemptId());
+      if (attempt != null) {
+        attempt.deliverCopyPending();
+      }
     } else if (message instanceof ReplicaResponse.Analyzed analyzed) {
       completeLookup(analyzed.requestId(), message);
     } else if (message instanceof ReplicaResponse.TablesResolved resolved) {

@@ -50,7 +50,12 @@ public final class ClientConnection {
   }
 
   public void onDisconnect() {
-    close(null);
+    if (isClosed || session == null || !session.hasWorkBeforeTerminate()) {
+      close(null);
+    } else {
+      checkingSocket.discardOutput(() -> server.cluster.scheduler().execute(() -> close(null)));
+      onWritable();
+    }
   }
 
   /** Handles as much input as the state allows. It is called again whenever that state changes. */

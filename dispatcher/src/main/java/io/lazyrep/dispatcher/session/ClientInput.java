@@ -4,6 +4,7 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.memory.MemoryBudget;
 import io.lazyrep.core.memory.Reservation;
+import io.lazyrep.pgwire.WireFormat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -62,6 +63,20 @@ final class ClientInput {
       copyDataBytes += body.readableBytes();
     }
     return body;
+  }
+
+  /** Counts the unread messages before the first one of {@code type}. Returns -1 without one. */
+  int countMessagesBefore(char type) {
+    int messageCount = 0;
+    for (long index = buffer.readerIndex();
+        index + WireFormat.HEADER_BYTES <= buffer.writerIndex();
+        index += 1 + buffer.getUnsignedInt((int) index + 1)) {
+      if (buffer.getByte((int) index) == type) {
+        return messageCount;
+      }
+      messageCount++;
+    }
+    return -1;
   }
 
   /** Reports that nothing refers to the messages so far, unless it has its own reservation. */

@@ -22,6 +22,9 @@ final class LockCheckingSocket {
       Set.of(
           SqlError.PROGRAM_LIMIT_EXCEEDED, SqlError.CANNOT_CONNECT_NOW, MemoryBudget.OUT_OF_MEMORY);
 
+  /** Bounds the result of a query that a client has sent before it closed its socket. */
+  private static final long MAX_DISCARDED_BYTES = 16 << 20;
+
   private record Answer(ByteBuf bytes, long submissionNumber) {}
 
   private final ClientSocket socket;
@@ -30,6 +33,11 @@ final class LockCheckingSocket {
   private @Nullable LockMonitor monitor;
   private @Nullable UnreportedCommits commits;
   private @Nullable Runnable delayedClose;
+
+  /** Present once the client has closed its socket. */
+  private @Nullable Runnable discardLimitListener;
+
+  private long discardedBytes;
   private boolean isClosed;
 
   LockCheckingSocket(ClientSocket socket, ClientConnection connection) {
@@ -43,10 +51,21 @@ final class LockCheckingSocket {
     sessionMonitor.setLossListener(this::endSession);
   }
 
+  /** Drops all further output, and calls {@code limitListener} when it exceeds a limit. */
+  void discardOutput(Runnable limitListener) {
+    discardLimitListener = limitListener;
+  }
+
   void send(ByteBuf bytes) {
     Answer answer = new Answer(bytes, commits == null ? 0 : commits.getLastAnsweredNumber());
     if (isClosed) {
       bytes.release();
+    } else if (discardLimitListener != null) {
+      discardedBytes += bytes.readableBytes();
+      bytes.release();
+      if (discardedBytes > MAX_DISCARDED_BYTES) {
+        discardLimitListener.run();
+      }
     } else if (monitor == null || (delayedAnswers.isEmpty() && !monitor.hasLocks())) {
       sendAnswer(answer);
     } else {
@@ -96,7 +115,7 @@ final class LockCheckingSocket {
   }
 
   boolean isWritable() {
-    return delayedAnswers.isEmpty() && socket.isWritable();
+    return discardLimitListener != null || (delayedAnswers.isEmpty() && socket.isWritable());
   }
 
   /** Closes the socket after the delayed answers, and a FATAL error if there is a {@code cause}. */

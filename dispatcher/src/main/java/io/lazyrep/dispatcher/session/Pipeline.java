@@ -119,6 +119,11 @@ final class Pipeline implements ResultListener {
     return event == WaitEvent.CERTIFICATION || event == WaitEvent.QUEUE || event == WaitEvent.REPLY;
   }
 
+  /** Whether the batch in flight ends with a commit. */
+  boolean isCommitting() {
+    return state instanceof Executing executing && executing.purpose() == Purpose.COMMIT;
+  }
+
   boolean isBatchEmpty() {
     return batch.isEmpty();
   }
@@ -380,7 +385,18 @@ final class Pipeline implements ResultListener {
     }
     Runnable next = ((Executing) state).continuation();
     transitionTo(isCopyIn ? Simple.COPYING : Simple.READY);
+    if (isCopyIn) {
+      transaction.getAttempt().setCopyListener(this::pollCopy);
+    }
     proceed(next);
+  }
+
+  /** Fetches the pending error or output of a COPY with a batch that has no data. */
+  private void pollCopy() {
+    if (state == Simple.COPYING && batch.isEmpty()) {
+      batch.add(new Operation.CopyData(new byte[0]), null);
+      owner.resume();
+    }
   }
 
   @Override

@@ -22,6 +22,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -32,6 +33,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The message loop of an authenticated client. */
 final class Session implements Pipeline.Owner {
+  /**
+   * PostgreSQL runs each message on arrival, and sends an error at once. Operations that run before
+   * their Sync cannot be retried, so they wait this long for the client's next message.
+   */
+  private static final Duration BATCH_TIMEOUT = Duration.ofMillis(200);
+
   private final SqlServer server;
   private final ClientConnection connection;
   private final ClientInput input;
@@ -56,6 +63,7 @@ final class Session implements Pipeline.Owner {
 
   private boolean hasSyntaxError;
   private Cancellable limitCheck = () -> {};
+  private Cancellable batchTimer = () -> {};
   private boolean isAdmitted;
   private boolean hasStarted;
   private boolean skipsUntilSync;
@@ -136,6 +144,7 @@ final class Session implements Pipeline.Owner {
 
   /** Throws a SqlErrorException if the connection must end. */
   void processInput() {
+    batchTimer.cancel();
     if (monitor.isTerminating() && !pipeline.isBusy()) {
       if (awaitsOnlyReadyForQuery()) {
         writeReadyForQuery();
@@ -170,6 +179,32 @@ final class Session implements Pipeline.Owner {
       needsFlush = false;
       output.flush();
     }
+    if (!pipeline.isBusy() && !pipeline.isBatchEmpty() && output.hasCapacity()) {
+      batchTimer =
+          server
+              .cluster
+              .scheduler()
+              .schedule(BATCH_TIMEOUT, context.getGuard().wrapCallback(this::onBatchTimeout));
+    }
+  }
+
+  private void onBatchTimeout() {
+    if (!pipeline.isBusy()) {
+      pipeline.runBatch();
+    }
+  }
+
+  /**
+   * Whether the client has sent Terminate behind work that can commit. As on PostgreSQL, that work
+   * runs although the client has closed its socket.
+   */
+  boolean hasWorkBeforeTerminate() {
+    int messageCount = input.countMessagesBefore('X');
+    return hasStarted
+        && messageCount >= 0
+        && (messageCount > 0
+            || (script != null && (script.hasNext() || !pipeline.getTransaction().isExplicit()))
+            || pipeline.isCommitting());
   }
 
   /** Whether a commit has ended the Query message, or only a Sync follows it. */
@@ -194,6 +229,7 @@ final class Session implements Pipeline.Owner {
 
   void release() {
     limitCheck.cancel();
+    batchTimer.cancel();
     server.sessions.remove(cancelKey.processId());
     server.registry.unregister(cancelKey);
     pipeline.close();

@@ -15,6 +15,12 @@ public interface TransactionListener {
   /** The end of a run, with the rest of its output. */
   void onComplete(byte[] messages, Completion completion);
 
+  /**
+   * The transaction has failed between two runs, and the next run reports the error. A client in
+   * {@code COPY FROM STDIN} can be waiting for it.
+   */
+  default void onCopyFailure() {}
+
   /** The running statement called an advisory lock function, which returns the given result. */
   void onLockCall(LockCall call, Consumer<Boolean> resultCallback);
 }

@@ -86,6 +86,7 @@ final class AgentAttempt implements TransactionListener {
   private boolean isResolving;
   private boolean awaitsDecision;
   private boolean isCopying;
+  private boolean hasCopyFailed;
   private boolean isCancelRequested;
   private boolean wasQueued;
   private boolean isStartedWaiter;
@@ -350,6 +351,8 @@ final class AgentAttempt implements TransactionListener {
         sendDeferredCompletion();
       } else if (isRunning) {
         cancelInEngine(transaction);
+      } else {
+        reportPendingCopy();
       }
     }
   }
@@ -502,6 +505,7 @@ final class AgentAttempt implements TransactionListener {
       return;
     }
     isCancelRequested &= isCopying;
+    hasCopyFailed &= isCopying;
     setRunning(false);
     lockCallback = null;
     if (completion.outcome() instanceof Outcome.Finished finished && finished.isPinned()) {
@@ -524,6 +528,21 @@ final class AgentAttempt implements TransactionListener {
         id,
         new ReplicaResponse.Done(
             id, messages, completion, agent.getAppliedVersion().get(), agent.getSchemaVersion()));
+    if (hasCopyFailed || isCancelRequested) {
+      reportPendingCopy();
+    }
+  }
+
+  @Override
+  public void onCopyFailure() {
+    hasCopyFailed = isCopying;
+    reportPendingCopy();
+  }
+
+  private void reportPendingCopy() {
+    if (isCopying && !isRunning && !isAborted) {
+      connection.sendForAttempt(id, new ReplicaResponse.CopyPending(id));
+    }
   }
 
   @Override
@@ -538,6 +557,7 @@ final class AgentAttempt implements TransactionListener {
   private void sendResponse(ReplicaResponse response) {
     if (isCopying && !isRunning) {
       deferredResponses.add(response);
+      reportPendingCopy();
     } else {
       connection.sendForAttempt(id, response);
     }

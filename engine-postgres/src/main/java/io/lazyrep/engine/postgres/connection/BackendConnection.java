@@ -349,9 +349,22 @@ public final class BackendConnection {
     return router.getParameters();
   }
 
-  /** Whether every request has been answered. */
+  /** Whether every request has been answered or skipped. Its segment can still be open. */
   public boolean isIdle() {
     return router.isIdle();
+  }
+
+  /**
+   * Whether ReadyForQuery has answered the last request, and no byte is unsent or unread. Only then
+   * does {@link #getTransactionStatus} describe the backend.
+   */
+  public boolean isReadyForQuery() {
+    return output == null && isOpen() && router.isReadyForQuery();
+  }
+
+  /** Whether the backend has sent a fatal error, or a reply that belongs to no request. */
+  public boolean isBroken() {
+    return router.isBroken();
   }
 
   /** The number of requests so far. */

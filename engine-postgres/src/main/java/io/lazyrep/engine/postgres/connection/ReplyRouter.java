@@ -57,6 +57,13 @@ final class ReplyRouter extends ByteToMessageDecoder {
   /** The error after which the backend discards messages until the next Sync. */
   private @Nullable PostgresException segmentError;
 
+  /** Whether ReadyForQuery is the last reply, so that {@code transactionStatus} is current. */
+  private boolean isSegmentEnded;
+
+  /** Whether bytes follow the last routed message. */
+  private boolean hasUnreadInput;
+
+  private boolean hasUnexpectedReply;
   private Runnable fatalErrorListener = () -> {};
   private @Nullable PostgresException closeCause;
   private @Nullable Reservation memory;
@@ -82,6 +89,14 @@ final class ReplyRouter extends ByteToMessageDecoder {
     return requests.isEmpty();
   }
 
+  boolean isReadyForQuery() {
+    return requests.isEmpty() && isSegmentEnded && !hasUnreadInput && !isBroken();
+  }
+
+  boolean isBroken() {
+    return hasUnexpectedReply || closeCause != null;
+  }
+
   Map<String, String> getParameters() {
     return parameters;
   }
@@ -98,6 +113,7 @@ final class ReplyRouter extends ByteToMessageDecoder {
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
     int limit = input.writerIndex();
     int start = input.readerIndex();
+    hasUnreadInput = start < limit;
     while (limit - start >= HEADER_BYTES) {
       int end = start + 1 + input.getInt(start + 1);
       if (end > limit) {
@@ -110,6 +126,7 @@ final class ReplyRouter extends ByteToMessageDecoder {
         return;
       }
       input.writerIndex(end);
+      hasUnreadInput = end < limit;
       routeMessage(input.getByte(start), input);
       input.setIndex(end, limit);
       start = end;
@@ -152,6 +169,11 @@ final class ReplyRouter extends ByteToMessageDecoder {
       return;
     }
     skipFailedRequests();
+    // A NotificationResponse is asynchronous.
+    if (type != 'A') {
+      isSegmentEnded = type == 'Z';
+      hasUnexpectedReply |= requests.isEmpty();
+    }
     if (type == 'E') {
       routeError(PostgresException.ofErrorResponse(ByteBufUtil.getBytes(message)));
       return;

@@ -116,10 +116,11 @@ public final class BackendPool {
     if (backend == null) {
       return false;
     }
+    pinnedWaiters.put(backend, borrower);
     if (backend.isIdle) {
-      lend(backend, borrower);
-    } else {
-      pinnedWaiters.put(backend, borrower);
+      // The backend passes the check of a release again, and then goes to its waiter.
+      backend.isIdle = false;
+      backend.release();
     }
     return true;
   }
@@ -282,8 +283,12 @@ public final class BackendPool {
         grow(borrower.getSettings().getLogin());
         break;
       }
-      queue.remove();
-      lend(backend, borrower);
+      if (backend.isProvenIdle()) {
+        queue.remove();
+        lend(backend, borrower);
+      } else {
+        retire(backend);
+      }
     }
     isDispatching = false;
     if (getWaiterCount() > 0 && !isDispatchScheduled) {
@@ -406,9 +411,7 @@ public final class BackendPool {
                   backend.borrower.abortStaleWaiters();
                 }
               });
-          if (connection.isOpen()) {
-            onReleased(backend);
-          }
+          backend.release();
         });
   }
 

@@ -187,15 +187,54 @@ public final class PooledBackend {
     return rollbackEnd;
   }
 
-  /** Stops whatever runs, rolls back, and returns this backend to the pool. */
+  /** Stops whatever runs, rolls back, and returns this backend to the pool, or closes it. */
   public void release() {
     borrower = null;
     connection.setNoticeListener(message -> {});
     connection.setReadingPaused(false);
-    if (connection.isIdle()) {
-      stopCancelling(this::rollBack);
-      return;
+    continueRelease();
+  }
+
+  /**
+   * Whether nothing of an earlier borrower can reach the next one: no request, reply, error,
+   * transaction or cancel signal. The pool accepts and lends only such a backend.
+   */
+  boolean isProvenIdle() {
+    return connection.isReadyForQuery()
+        && connection.getTransactionStatus() == 'I'
+        && !isCancelling()
+        && !hasFailedSignal();
+  }
+
+  private boolean isCancelling() {
+    return cancelTimer != null || (lastSignal != null && !lastSignal.isDone());
+  }
+
+  /** The server may still deliver such a signal. */
+  private boolean hasFailedSignal() {
+    return lastSignal != null && lastSignal.isCompletedExceptionally();
+  }
+
+  /** Takes the next step towards {@link #isProvenIdle}. */
+  private void continueRelease() {
+    if (isProvenIdle()) {
+      runsUnwrappedReads = false;
+      rollbackEnd.complete(null);
+      pool.onReleased(this);
+    } else if (!connection.isOpen() || connection.isBroken() || hasFailedSignal()) {
+      terminate();
+      rollbackEnd.complete(null);
+    } else if (!connection.isReadyForQuery()) {
+      endSegment();
+    } else if (isCancelling()) {
+      stopCancelling(this::continueRelease);
+    } else {
+      runsUnwrappedReads = false;
+      connection.executeScript("ROLLBACK").whenComplete((result, failure) -> continueRelease());
     }
+  }
+
+  private void endSegment() {
     if (cancelTimer == null) {
       cancelTimer = scheduler.schedule(ABANDONED_CANCEL_DELAY, this::sendCancel);
     }
@@ -206,25 +245,8 @@ public final class PooledBackend {
         .whenComplete(
             (result, failure) -> {
               termination.cancel();
-              stopCancelling(this::rollBack);
+              stopCancelling(this::continueRelease);
             });
-  }
-
-  private void rollBack() {
-    runsUnwrappedReads = false;
-    if (!connection.isOpen() || connection.getTransactionStatus() == 'I') {
-      rollbackEnd.complete(null);
-    }
-    if (!connection.isOpen()) {
-      return;
-    }
-
-    if (connection.getTransactionStatus() == 'I') {
-      pool.onReleased(this);
-
-    } else {
-      connection.executeScript("ROLLBACK").whenComplete((result, failure) -> rollBack());
-    }
   }
 
   /** Returns how long its statement may ignore cancellation before {@link #terminate}. */

@@ -196,6 +196,7 @@ final class RunExecutor implements ReplyCollector.Listener {
   public void onError() {
     if (transaction.hasBackend()) {
       transaction.getProtocol().onError();
+      transaction.getReporter().reportFailureBetweenRuns();
     }
   }
 

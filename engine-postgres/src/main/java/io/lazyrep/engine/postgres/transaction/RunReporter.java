@@ -48,6 +48,15 @@ final class RunReporter {
     abortOutcome = outcome;
     if (isCompletionPending) {
       reportCompletion(ReplyCollector.NO_MESSAGES, Completion.of(outcome, snapshotVersion));
+    } else {
+      reportFailureBetweenRuns();
+    }
+  }
+
+  /** Does nothing during a run, whose completion has the error. */
+  void reportFailureBetweenRuns() {
+    if (!isCompletionPending && listener != null) {
+      listener.onCopyFailure();
     }
   }
 

@@ -2,7 +2,12 @@ package io.lazyrep.engine.postgres.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.replica.engine.EngineTransaction;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +42,23 @@ class BackendIsolationTest extends SharedReplica {
       // The error skips the statements that would discard the plans.
       assertThat(otherSession.run("SET work_mem = wrong", query).getSqlState()).isEqualTo("22023");
       assertThat(otherSession.query(query)).containsExactly("b");
+    }
+  }
+
+  @Test
+  void discardsTheErrorOfAnAbandonedCopy() throws Exception {
+    session.query("CREATE TABLE orders (id int)");
+    TestSession.Transaction copy = session.begin();
+    assertThat(copy.run("COPY orders FROM STDIN").getOutcome()).isInstanceOf(Outcome.CopyIn.class);
+    // The run ends with the write to the socket, before the event loop can read the error.
+    byte[] data = "private\n".getBytes(StandardCharsets.US_ASCII);
+    assertThat(copy.send(List.of(new Operation.CopyData(data)), false).awaitResult().getOutcome())
+        .isInstanceOf(Outcome.CopyIn.class);
+    copy.copyFailure.get(30, TimeUnit.SECONDS);
+    copy.call(EngineTransaction::abort);
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      assertThat(otherSession.query("INSERT INTO orders VALUES (1) RETURNING id"))
+          .containsExactly("1");
     }
   }
 

@@ -91,6 +91,7 @@ final class TestSession {
   /** One attempt. */
   final class Transaction implements TransactionListener {
     final BlockingQueue<Integer> chunkSizes = new LinkedBlockingQueue<>();
+    final CompletableFuture<Void> copyFailure = new CompletableFuture<>();
     private final ByteArrayOutputStream output = new ByteArrayOutputStream();
     private final BlockingQueue<Result> results = new LinkedBlockingQueue<>();
     private final EngineTransaction transaction;
@@ -204,6 +205,11 @@ final class TestSession {
       output.writeBytes(messages);
       results.add(new Result(output.toByteArray(), completion));
       output.reset();
+    }
+
+    @Override
+    public void onCopyFailure() {
+      copyFailure.complete(null);
     }
 
     @Override
