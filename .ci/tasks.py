@@ -22,7 +22,7 @@ NEWEST_POSTGRES_TASKS = re.compile(r"engine-postgres|system-tests\.applications\
 # Tasks that keep a cluster under load get more cores than those that mostly wait for one statement.
 LARGE_CORE_COUNT = 4
 SMALL_CORE_COUNT = 2
-LARGE_TASKS = re.compile(r"lint-java|readme|system-tests\.|python\.(stalls|verification)\.")
+LARGE_TASKS = re.compile(r"lint-java|readme|system-tests\.|python\.(shared|stalls|verification)\.")
 PYTHON_TIMEOUT_SECONDS = 900
 
 
@@ -85,10 +85,17 @@ def create_maven_task(name: str, arguments: Sequence[str], environment: Mapping[
 
 
 def list_python_tasks(newest_environment: Mapping[str, str]) -> Iterator[Task]:
+    """A module is a task. The modules that share a cluster with equal arguments form one task."""
     environment = {**newest_environment, "LAZYREP_LAUNCHER": str(RELEASE_DIRECTORY / "bin/lazyrep")}
+    groups = collections.defaultdict(list)
     for path in sorted(PYTHON_TEST_DIRECTORY.rglob("test_*.py")):
-        name = ".".join(["python", *path.relative_to(PYTHON_TEST_DIRECTORY).with_suffix("").parts])
-        yield create_pytest_task(name, [path], environment)
+        name_parts = path.relative_to(PYTHON_TEST_DIRECTORY).with_suffix("").parts
+        if "shared_cluster" in (source := path.read_text()):
+            marker = re.search(r"mark\.cluster\((.*)", source)
+            name_parts = ("shared", *re.findall(r"\w+", marker[1] if marker else ""))
+        groups[".".join(["python", *name_parts])].append(path)
+    for name, paths in groups.items():
+        yield create_pytest_task(name, paths, environment)
 
 
 def create_pytest_task(name: str, paths: Sequence[pathlib.Path], environment: Mapping[str, str]) -> Task:

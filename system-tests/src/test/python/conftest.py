@@ -7,6 +7,7 @@ import pytest
 pytest.register_assert_rewrite("support")
 
 from support.cluster import Cluster  # noqa: E402
+from support.cluster_pool import ClusterPool  # noqa: E402
 
 TEST_TIMEOUT_SECONDS = 480
 
@@ -25,6 +26,28 @@ def limit_duration():
 @pytest.fixture
 def cluster(request):
     """A running cluster for this test alone. `@pytest.mark.cluster(...)` gives the arguments of `Cluster`."""
-    marker = request.node.get_closest_marker("cluster")
-    with Cluster(**marker.kwargs if marker else {}) as running_cluster:
+    with Cluster(**get_cluster_arguments(request)) as running_cluster:
         yield running_cluster
+
+
+@pytest.fixture(scope="session")
+def cluster_pool():
+    with ClusterPool() as pool:
+        yield pool
+
+
+@pytest.fixture
+def shared_cluster(request, cluster_pool):
+    """Like `cluster`, for a test that only runs SQL in the schema `public`. Other tests have used the cluster."""
+    failure_count = request.session.testsfailed
+    arguments = get_cluster_arguments(request)
+    yield cluster_pool.get_cluster(arguments)
+    if request.session.testsfailed == failure_count:
+        cluster_pool.reset_cluster(arguments)
+    else:
+        cluster_pool.discard_cluster(arguments)
+
+
+def get_cluster_arguments(request):
+    marker = request.node.get_closest_marker("cluster")
+    return marker.kwargs if marker else {}

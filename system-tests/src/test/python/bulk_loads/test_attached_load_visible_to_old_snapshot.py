@@ -20,25 +20,25 @@ REPORT_QUERY = "SELECT (SELECT count(*) FROM sales), (SELECT sale_count FROM tot
 
 
 @pytest.mark.cluster(dispatchers=1)
-def test_attached_load_visible_to_old_snapshot(cluster):
-    cluster.execute("""
+def test_attached_load_visible_to_old_snapshot(shared_cluster):
+    shared_cluster.execute("""
         CREATE TABLE sales (day int, id int) PARTITION BY LIST (day);
         CREATE TABLE sales_1 PARTITION OF sales FOR VALUES IN (1);
         CREATE TABLE staging (LIKE sales);
         CREATE TABLE totals (id int PRIMARY KEY, sale_count bigint);
         INSERT INTO sales VALUES (1, 1);
         INSERT INTO totals VALUES (1, 1)""")
-    with contextlib.closing(cluster.connect()) as reader:
+    with contextlib.closing(shared_cluster.connect()) as reader:
         execute(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
         first_rows = execute(reader, REPORT_QUERY)
-        cluster.execute(f"""
+        shared_cluster.execute(f"""
             TRUNCATE staging;
             INSERT INTO staging SELECT 2, generate_series(1, {ROW_COUNT});
             UPDATE totals SET sale_count = sale_count + {ROW_COUNT}""")
-        cluster.execute("ALTER TABLE staging ADD CHECK (day = 2)")
-        cluster.execute("ALTER TABLE sales ATTACH PARTITION staging FOR VALUES IN (2)")
+        shared_cluster.execute("ALTER TABLE staging ADD CHECK (day = 2)")
+        shared_cluster.execute("ALTER TABLE sales ATTACH PARTITION staging FOR VALUES IN (2)")
         for replica in (1, 2):
-            cluster.retry_transaction(REPORT_QUERY, replica=replica)
+            shared_cluster.retry_transaction(REPORT_QUERY, replica=replica)
         second_rows, sql_state = try_execute(reader, REPORT_QUERY)
     assert second_rows == first_rows or sql_state == "40001", (
         f"one transaction read (row count, total) = {first_rows}, and then {second_rows or sql_state}")

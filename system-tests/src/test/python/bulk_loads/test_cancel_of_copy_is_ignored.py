@@ -33,8 +33,8 @@ def run_case(cluster, method):
 
 
 @pytest.mark.cluster(dispatchers=1)
-def test_cancel_of_copy_is_ignored(cluster):
-    cluster.execute("CREATE TABLE fans (id int PRIMARY KEY)")
-    results = {method: run_case(cluster, method) for method in ("pg_cancel_backend", "CancelRequest")}
+def test_cancel_of_copy_is_ignored(shared_cluster):
+    shared_cluster.execute("CREATE TABLE fans (id int PRIMARY KEY)")
+    results = {method: run_case(shared_cluster, method) for method in ("pg_cancel_backend", "CancelRequest")}
     assert all(result == ("57014", 0) for result in results.values()), (
         f"(sql_state, row_count) by method: {results}, expected ('57014', 0)")

@@ -50,12 +50,12 @@ def run_case(cluster, table, statement, chunk_row_count, timing):
 
 
 @pytest.mark.cluster(dispatchers=1)
-def test_copy_trigger_output_dropped(cluster):
+def test_copy_trigger_output_dropped(shared_cluster):
     failures = []
     for index, (statement, chunk_row_count, notices_per_row) in enumerate(CASES):
         row_count = CHUNK_COUNT * chunk_row_count
         expected = ("completed", notices_per_row * row_count, row_count)
-        actual = run_case(cluster, f"fans_{index}", statement, chunk_row_count,
+        actual = run_case(shared_cluster, f"fans_{index}", statement, chunk_row_count,
                           "BEFORE")
         if actual != expected:
             failures.append(f"{statement}: (outcome, notice_count, row_count) is {actual}, expected {expected}")

@@ -13,21 +13,19 @@ import collections
 import random
 import time
 
-from support.sql import execute
-from support.wire import WireSession, find_error_fields
+from support.wire import WireConnection
 
 MAX_ATTEMPT_COUNT = 2000
 MAX_SECONDS = 40
 
 
 def open_session(cluster):
-    connection = cluster.connect()
-    execute(connection, "CREATE TEMP TABLE staging (id int)")
-    return WireSession(connection)
+    connection = WireConnection(cluster.port)
+    connection.execute("CREATE TEMP TABLE staging (id int)")
+    return connection
 
 
 def test_cancel_of_temporary_table_write(cluster):
-    table = "staging"
     counts = collections.Counter()
     cluster.execute("CREATE TABLE permanent (id int PRIMARY KEY)")
     session = open_session(cluster)
@@ -35,20 +33,18 @@ def test_cancel_of_temporary_table_write(cluster):
     for row_id in range(MAX_ATTEMPT_COUNT):
         if time.monotonic() > deadline:
             break
-        session.send_query(f"INSERT INTO {table} VALUES ({row_id})")
+        session.send_query(f"INSERT INTO staging VALUES ({row_id})")
         time.sleep(random.uniform(0, 0.008))
-        session.connection.cancel()
-        error = find_error_fields(session.read_response())
-        is_cancelled = error is not None and error["C"] == "57014"
+        session.send_cancel_request()
+        is_cancelled = session.read_reply().sql_state == "57014"
         counts["cancelled"] += is_cancelled
         time.sleep(0.01)
-        response = session.run_query(f"SELECT id FROM {table} WHERE id = {row_id}")
-        read_error = find_error_fields(response)
-        if read_error and "session" in read_error["M"]:
+        reply = session.run_query(f"SELECT id FROM staging WHERE id = {row_id}")
+        if "session" in reply.message:
             counts["lost"] += 1
             session.close()
             session = open_session(cluster)
-        elif is_cancelled and any(message_type == "D" for message_type, _ in response):
+        elif is_cancelled and reply.rows:
             counts["committed"] += 1
     assert not (counts["lost"] or counts["committed"]), (
         f"of {counts['cancelled']} INSERTs with 57014, {counts['committed']} committed and {counts['lost']} ended the session")

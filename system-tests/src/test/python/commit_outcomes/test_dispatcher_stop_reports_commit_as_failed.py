@@ -15,7 +15,7 @@ import time
 import pytest
 
 from support.waiting import wait_until
-from support.wire import WireSession, find_error_fields
+from support.wire import WireConnection
 
 SESSION_COUNT = 120
 COMMIT_INTERVAL_SECONDS = 0.002
@@ -25,10 +25,9 @@ ROUND_COUNT = 4
 def run_round(cluster, first_id, first_commit_seconds):
     """Returns the SQLSTATE of each id whose COMMIT got an error."""
     process_id = cluster.get_node("dispatcher-1")["pid"]
-    sessions = {first_id + index: WireSession(cluster.connect()) for index in range(SESSION_COUNT)}
+    sessions = {first_id + index: WireConnection(cluster.port) for index in range(SESSION_COUNT)}
     for payment_id, session in sessions.items():
-        if error := find_error_fields(session.run_query(f"BEGIN; INSERT INTO payments VALUES ({payment_id})")):
-            raise RuntimeError(f"the INSERT of {payment_id} failed: {error}")
+        session.execute(f"BEGIN; INSERT INTO payments VALUES ({payment_id})")
     os.kill(process_id, signal.SIGTERM)
     first_commit_time = time.monotonic() + first_commit_seconds
     for index, session in enumerate(sessions.values()):
@@ -37,8 +36,8 @@ def run_round(cluster, first_id, first_commit_seconds):
             session.send_query("COMMIT")
     sqlstates = {}
     for payment_id, session in sessions.items():
-        if error := find_error_fields(session.read_response()):
-            sqlstates[payment_id] = error["C"]
+        if sqlstate := session.read_reply().sql_state:
+            sqlstates[payment_id] = sqlstate
         session.close()
     wait_until(lambda: cluster.get_node("dispatcher-1")["pid"] is None, 30)
     return sqlstates

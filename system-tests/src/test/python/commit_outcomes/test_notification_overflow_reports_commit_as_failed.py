@@ -10,8 +10,7 @@ Former cause: NotificationQueue.onNotification (dispatcher/session/NotificationQ
 import contextlib
 import time
 
-from support.sql import execute
-from support.wire import WireSession, find_error_fields
+from support.wire import WireConnection
 
 ATTEMPT_COUNT = 4
 # Each counts as 8,000 bytes, so that they leave 1,216 bytes of the limit.
@@ -23,15 +22,15 @@ def test_notification_overflow_reports_commit_as_failed(cluster):
     sqlstates = {}
     cluster.execute("CREATE TABLE payments (id int PRIMARY KEY)")
     for payment_id in range(ATTEMPT_COUNT):
-        connection = cluster.connect()
-        execute(connection, "LISTEN events")
-        execute(connection, "BEGIN; SELECT pg_advisory_xact_lock(1)")
-        execute(connection, f"INSERT INTO payments VALUES ({payment_id}); {NOTIFY_SQL.format(1)}")
-        cluster.execute(NOTIFY_SQL.format(NOTIFICATION_COUNT // (1)))
+        connection = WireConnection(cluster.port)
+        connection.execute("LISTEN events")
+        connection.execute("BEGIN; SELECT pg_advisory_xact_lock(1)")
+        connection.execute(f"INSERT INTO payments VALUES ({payment_id}); {NOTIFY_SQL.format(1)}")
+        cluster.execute(NOTIFY_SQL.format(NOTIFICATION_COUNT))
         time.sleep(2)
-        with contextlib.closing(WireSession(connection)) as session, contextlib.suppress(ConnectionError):
-            if error := find_error_fields(session.run_query("COMMIT")):
-                sqlstates[payment_id] = error["C"]
+        with contextlib.closing(connection):
+            if sqlstate := connection.run_query("COMMIT").sql_state:
+                sqlstates[payment_id] = sqlstate
     committed = {row[0] for row in cluster.execute("SELECT id FROM payments")}
     wrong = [code for payment_id, code in sqlstates.items() if payment_id in committed and code != "08007"]
     assert not wrong, f"{len(wrong)} of {len(committed)} committed transactions got an error: {sorted(set(wrong))}"

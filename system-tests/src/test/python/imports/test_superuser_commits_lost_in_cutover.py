@@ -11,13 +11,13 @@ Former cause: close-source.sql sets only CONNECTION LIMIT 0 and a read-only defa
 import contextlib
 import itertools
 import threading
-import time
 
 import psycopg2
 import pytest
 
 from support.imports import ImportProcess, Source, run_import
 from support.sql import execute
+from support.waiting import wait_for_result
 
 
 def sell_seats(source, user, acknowledged_ids, stop_event):
@@ -42,7 +42,7 @@ def test_superuser_commits_lost_in_cutover(cluster):
         with ImportProcess(cluster, source, "--online", "--cutover-timeout=30") as importer:
             importer.wait_until_following()
             writer.start()
-            time.sleep(2)
+            wait_for_result(lambda: acknowledged_ids, "a commit of the writer")
             exit_code, output = run_import(cluster, source, "--cutover", "--cutover-timeout=30")
             if exit_code != 0:
                 assert not source.is_closed(), f"the cutover was refused: {output}"

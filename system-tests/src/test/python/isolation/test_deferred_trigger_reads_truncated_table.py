@@ -17,8 +17,8 @@ from support.sql import execute, try_execute
 
 
 @pytest.mark.cluster(dispatchers=1)
-def test_deferred_trigger_reads_truncated_table(cluster):
-    cluster.execute("""
+def test_deferred_trigger_reads_truncated_table(shared_cluster):
+    shared_cluster.execute("""
         CREATE TABLE bans (fan_id int PRIMARY KEY, reason text);
         CREATE TABLE tickets (id int PRIMARY KEY, fan_id int);
         INSERT INTO bans VALUES (7, 'fraud');
@@ -33,13 +33,13 @@ def test_deferred_trigger_reads_truncated_table(cluster):
         END $$;
         CREATE CONSTRAINT TRIGGER ban_check AFTER INSERT ON tickets INITIALLY DEFERRED
             FOR EACH ROW EXECUTE FUNCTION check_ban()""")
-    with contextlib.closing(cluster.connect()) as buyer:
+    with contextlib.closing(shared_cluster.connect()) as buyer:
         execute(buyer, "BEGIN")
         execute(buyer, "INSERT INTO tickets VALUES (1, 7)")
-        cluster.execute("TRUNCATE bans; INSERT INTO bans VALUES (7, 'fraud')")
+        shared_cluster.execute("TRUNCATE bans; INSERT INTO bans VALUES (7, 'fraud')")
         for replica in (1, 2):
-            cluster.execute("SELECT count(*) FROM bans", replica=replica)
+            shared_cluster.execute("SELECT count(*) FROM bans", replica=replica)
         _, sql_state = try_execute(buyer, "COMMIT")
-    tickets = cluster.execute("SELECT id, fan_id FROM tickets")
+    tickets = shared_cluster.execute("SELECT id, fan_id FROM tickets")
     assert sql_state in ("23514", "40001") and not tickets, (
         f"COMMIT gave {sql_state or 'success'}; tickets of the banned fan: {tickets}")

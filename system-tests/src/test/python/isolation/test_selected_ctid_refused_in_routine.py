@@ -24,9 +24,9 @@ ASSIGNMENTS = {
 
 
 @pytest.mark.cluster(replicas=1, dispatchers=1)
-def test_selected_ctid_refused_in_routine(cluster):
+def test_selected_ctid_refused_in_routine(shared_cluster):
     failures = {}
-    connection = cluster.connect()
+    connection = shared_cluster.connect()
     execute(connection, "CREATE TABLE events (id int PRIMARY KEY)")
     for name, assignment in (ASSIGNMENTS).items():
         execute(connection, "INSERT INTO events VALUES (1) ON CONFLICT DO NOTHING")

@@ -28,7 +28,7 @@ SCHEMA = """
 
 
 @pytest.mark.cluster(dispatchers=1)
-def test_stored_ctid_through_record(cluster):
+def test_stored_ctid_through_record(shared_cluster):
     # The origin rolls a transaction back before it applies it, so its tuple ids differ.
     statements = [
         (1, SCHEMA),
@@ -37,7 +37,7 @@ def test_stored_ctid_through_record(cluster):
         (1, "INSERT INTO seats VALUES (3), (4)"),
         (2, "SELECT delete_bookmarked_seat()")]
     for replica, sql in statements:
-        with contextlib.closing(cluster.connect(replica=replica)) as connection:
+        with contextlib.closing(shared_cluster.connect(replica=replica)) as connection:
             rows, error = try_execute(connection, sql)
         if error == "0A000":
             return

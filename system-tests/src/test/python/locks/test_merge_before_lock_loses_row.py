@@ -19,9 +19,9 @@ MERGE = "MERGE INTO archive USING scans ON archive.id = scans.id WHEN NOT MATCHE
 
 
 @pytest.mark.cluster(replicas=1, dispatchers=1)
-def test_merge_before_lock_loses_row(cluster):
+def test_merge_before_lock_loses_row(shared_cluster):
     with concurrent.futures.ThreadPoolExecutor() as executor:
-        job, writer = cluster.connect(), cluster.connect()
+        job, writer = shared_cluster.connect(), shared_cluster.connect()
         copy_sql = MERGE
         execute(job, f"""
             CREATE TABLE scans (id int PRIMARY KEY);
@@ -32,10 +32,10 @@ def test_merge_before_lock_loses_row(cluster):
               AS 'BEGIN {copy_sql}; PERFORM FROM jobs FOR UPDATE; LOCK TABLE scans; DELETE FROM scans; END'""")
         execute(writer, f"{BEGIN}; TABLE jobs FOR UPDATE")
         future = executor.submit(try_execute, job, f"{BEGIN}; CALL archive_scans(); COMMIT")
-        if not wait_until(lambda: cluster.execute("SELECT 1 FROM pg_locks WHERE NOT granted"), 20):
+        if not wait_until(lambda: shared_cluster.execute("SELECT 1 FROM pg_locks WHERE NOT granted"), 20):
             raise RuntimeError("the job did not wait for a lock")
         execute(writer, "INSERT INTO scans VALUES (1); COMMIT")
         _, error = future.result(30)
         job.close()
-        rows = cluster.execute("TABLE scans UNION TABLE archive")
+        rows = shared_cluster.execute("TABLE scans UNION TABLE archive")
     assert rows == [(1,)], f"SQLSTATE of the job: {error}; rows of both tables: {rows}"

@@ -14,9 +14,9 @@ NAME = "Zo\N{LATIN SMALL LETTER E WITH ACUTE}"
 
 
 @pytest.mark.cluster(replicas=1, dispatchers=1)
-def test_local_setting_stays_reported_after_commit(cluster):
-    cluster.execute("CREATE TABLE fans (name text); CREATE TABLE staging (name text)")
-    connection = psycopg.connect(**cluster.get_connection_options())
+def test_local_setting_stays_reported_after_commit(shared_cluster):
+    shared_cluster.execute("CREATE TABLE fans (name text); CREATE TABLE staging (name text)")
+    connection = psycopg.connect(**shared_cluster.get_connection_options())
     connection.execute("SET LOCAL client_encoding = LATIN1")
     connection.execute("CREATE TEMPORARY TABLE new_fans (name text) ON COMMIT DROP")
     table = "new_fans"

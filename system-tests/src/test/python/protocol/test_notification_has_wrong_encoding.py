@@ -14,14 +14,14 @@ PAYLOADS = ["\u0431\u0438\u043b\u0435\u0442", "bi\u013cete", "entr\u00e9e", "caf
 
 
 @pytest.mark.cluster(replicas=1, dispatchers=1)
-def test_notification_has_wrong_encoding(cluster):
+def test_notification_has_wrong_encoding(shared_cluster):
     encodings = ["WIN866", "LATIN7", "LATIN8", "UNICODE"]
     received_payloads = []
     for encoding, payload in zip(encodings, PAYLOADS):
-        listener = cluster.connect(client_encoding=encoding)
+        listener = shared_cluster.connect(client_encoding=encoding)
         execute(listener, "SET client_encoding = %s", [encoding])
         execute(listener, "LISTEN sales")
-        cluster.execute("NOTIFY sales, %s", [payload], client_encoding="UTF8")
+        shared_cluster.execute("NOTIFY sales, %s", [payload], client_encoding="UTF8")
         wait_until(lambda: execute(listener, "SELECT 1") and listener.notifies, 20)
         received_payloads += [notification.payload for notification in listener.notifies]
         listener.close()

@@ -31,10 +31,10 @@ def fetch_ids(connection, messages):
 
 
 @pytest.mark.cluster(dispatchers=1)
-def test_replay_repeats_portal_rows(cluster):
-    cluster.execute("""CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs SELECT generate_series(1, 6);
+def test_replay_repeats_portal_rows(shared_cluster):
+    shared_cluster.execute("""CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs SELECT generate_series(1, 6);
         CREATE TABLE counters (id int PRIMARY KEY, value int); INSERT INTO counters VALUES (1, 0)""")
-    connection = WireConnection(cluster.port)
+    connection = WireConnection(shared_cluster.port)
     connection.run_query("BEGIN")
     ids = fetch_ids(connection, encode_statement("SELECT id FROM jobs ORDER BY id", b"jobs", 2))
     connection.run_query("SAVEPOINT attempt")
@@ -42,7 +42,7 @@ def test_replay_repeats_portal_rows(cluster):
     for messages in [b"".join(pipeline)]:
         ids += fetch_ids(connection, messages)
     connection.run_query("ROLLBACK TO attempt")
-    cluster.execute("UPDATE counters SET value = value + 1")
+    shared_cluster.execute("UPDATE counters SET value = value + 1")
     if sql_state := connection.run_query("SELECT value FROM counters WHERE id = 1 FOR UPDATE").sql_state:
         assert sql_state == "40001", f"FOR UPDATE gave {sql_state}"
         return

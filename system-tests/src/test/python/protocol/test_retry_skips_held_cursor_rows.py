@@ -37,10 +37,10 @@ SCHEMA = """
 
 
 @pytest.mark.cluster(dispatchers=1)
-def test_retry_skips_held_cursor_rows(cluster):
-    seller = cluster.connect()
+def test_retry_skips_held_cursor_rows(shared_cluster):
+    seller = shared_cluster.connect()
     execute(seller, SCHEMA)
-    job = WireConnection(cluster.port)
+    job = WireConnection(shared_cluster.port)
     statements = ["INSERT INTO job_log VALUES ('started')",
                   "DECLARE pending CURSOR WITH HOLD FOR SELECT id FROM refunds ORDER BY id"]
     for sql in ["BEGIN", *statements, "COMMIT"]:

@@ -16,9 +16,9 @@ QUERY_COUNT = 1000
 
 
 @pytest.mark.cluster(replicas=1, dispatchers=1)
-def test_show_reports_wrong_isolation(cluster):
+def test_show_reports_wrong_isolation(shared_cluster):
     level_counts = collections.Counter()
-    connection = cluster.connect()
+    connection = shared_cluster.connect()
     execute(connection, "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ COMMITTED")
     for _ in range(QUERY_COUNT):
         [(level,)] = execute(connection, "SHOW TRANSACTION ISOLATION LEVEL")

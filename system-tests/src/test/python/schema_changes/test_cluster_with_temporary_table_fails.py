@@ -12,10 +12,10 @@ import pytest
 
 
 @pytest.mark.cluster(dispatchers=1)
-def test_cluster_with_temporary_table_fails(cluster):
-    cluster.execute("CREATE TABLE seats (id int PRIMARY KEY); ALTER TABLE seats CLUSTER ON seats_pkey")
+def test_cluster_with_temporary_table_fails(shared_cluster):
+    shared_cluster.execute("CREATE TABLE seats (id int PRIMARY KEY); ALTER TABLE seats CLUSTER ON seats_pkey")
     try:
-        cluster.execute("""BEGIN; CREATE TEMP TABLE staging (id int); INSERT INTO staging VALUES (1);
+        shared_cluster.execute("""BEGIN; CREATE TEMP TABLE staging (id int); INSERT INTO staging VALUES (1);
                             INSERT INTO seats SELECT id FROM staging;
                             CLUSTER seats USING seats_pkey; COMMIT""")
     except psycopg2.errors.FeatureNotSupported as error:

@@ -11,11 +11,11 @@ import pytest
 
 
 @pytest.mark.cluster(replicas=1, dispatchers=1)
-def test_constraint_name_prevents_generated_name(cluster):
+def test_constraint_name_prevents_generated_name(shared_cluster):
     constraint_name = "orders_customer_key"
-    cluster.execute(f"CREATE TABLE drafts (customer int CONSTRAINT {constraint_name} CHECK (customer > 0))")
+    shared_cluster.execute(f"CREATE TABLE drafts (customer int CONSTRAINT {constraint_name} CHECK (customer > 0))")
     try:
-        cluster.execute("CREATE TABLE orders (customer int UNIQUE)")
+        shared_cluster.execute("CREATE TABLE orders (customer int UNIQUE)")
     except psycopg2.errors.SerializationFailure as error:
         if "generated name" not in str(error):
             raise

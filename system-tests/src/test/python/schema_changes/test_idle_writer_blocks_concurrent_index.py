@@ -14,9 +14,9 @@ from support.waiting import CONDITION_TIMEOUT_SECONDS
 
 
 @pytest.mark.cluster(replicas=1, dispatchers=1)
-def test_idle_writer_blocks_concurrent_index(cluster):
-    cluster.execute("CREATE TABLE fans (id int); CREATE TABLE notes (id int)")
-    writer = psycopg.connect(**cluster.get_connection_options(), autocommit=True, prepare_threshold=None)
+def test_idle_writer_blocks_concurrent_index(shared_cluster):
+    shared_cluster.execute("CREATE TABLE fans (id int); CREATE TABLE notes (id int)")
+    writer = psycopg.connect(**shared_cluster.get_connection_options(), autocommit=True, prepare_threshold=None)
     # The earlier transactions let the analysis of the statement finish.
     for _ in range(5):
         writer.execute("COMMIT")
@@ -24,6 +24,7 @@ def test_idle_writer_blocks_concurrent_index(cluster):
         writer.execute("BEGIN ISOLATION LEVEL READ COMMITTED")
         writer.execute("INSERT INTO notes VALUES (%s)", [1])
     try:
-        cluster.execute("CREATE INDEX CONCURRENTLY ON fans (id)", options=f"-cstatement_timeout={CONDITION_TIMEOUT_SECONDS}s")
+        shared_cluster.execute("CREATE INDEX CONCURRENTLY ON fans (id)",
+                               options=f"-cstatement_timeout={CONDITION_TIMEOUT_SECONDS}s")
     except psycopg2.errors.QueryCanceled:
         pytest.fail(f"the build did not end within {CONDITION_TIMEOUT_SECONDS} s")

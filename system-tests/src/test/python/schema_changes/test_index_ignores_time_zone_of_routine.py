@@ -15,8 +15,8 @@ START, END = "timestamptz '2027-02-28 23:30+00'", "timestamptz '2027-03-30 00:30
 
 
 @pytest.mark.cluster(replicas=1, dispatchers=1)
-def test_index_ignores_time_zone_of_routine(cluster):
-    writer, reader = cluster.connect(), cluster.connect()
+def test_index_ignores_time_zone_of_routine(shared_cluster):
+    writer, reader = shared_cluster.connect(), shared_cluster.connect()
     execute(writer, f"""
         CREATE TABLE passes (id int PRIMARY KEY, starts_at timestamptz, ends_at timestamptz);
         CREATE INDEX ON passes (age(ends_at, starts_at));

@@ -13,8 +13,8 @@ from support.sql import execute, try_execute
 
 
 @pytest.mark.cluster(replicas=1, dispatchers=1)
-def test_logged_migration_function_refused(cluster):
-    connection = cluster.connect()
+def test_logged_migration_function_refused(shared_cluster):
+    connection = shared_cluster.connect()
     execute(connection, """
         CREATE TABLE items (id int PRIMARY KEY);
         CREATE TABLE migrations (version int);

@@ -12,8 +12,8 @@ from support.sql import execute_until_error, format_error
 
 
 @pytest.mark.cluster(dispatchers=1)
-def test_new_column_hides_routine_update(cluster):
-    cluster.execute("""
+def test_new_column_hides_routine_update(shared_cluster):
+    shared_cluster.execute("""
         CREATE TABLE addresses (city text);
         CREATE TABLE notes (body text);
         CREATE TABLE accounts (id int PRIMARY KEY, address addresses, state text, login text);
@@ -23,8 +23,8 @@ def test_new_column_hides_routine_update(cluster):
             ALTER TABLE addresses ADD COLUMN country text;
             RETURN 1;
         END $$""")
-    error = execute_until_error(cluster.connect(), "UPDATE accounts SET state = 'active' RETURNING assign_login()")
+    error = execute_until_error(shared_cluster.connect(), "UPDATE accounts SET state = 'active' RETURNING assign_login()")
     if error:
         assert error.pgcode == "0A000", f"refused: {format_error(error)}"
         return
-    check_replicas(cluster, "SELECT state, login FROM accounts", [("active", "fan")])
+    check_replicas(shared_cluster, "SELECT state, login FROM accounts", [("active", "fan")])

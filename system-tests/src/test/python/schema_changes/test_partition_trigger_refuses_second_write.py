@@ -26,8 +26,8 @@ SCHEMA = """
 
 
 @pytest.mark.cluster(replicas=1, dispatchers=1)
-def test_partition_trigger_refuses_second_write(cluster):
-    connection = cluster.connect()
+def test_partition_trigger_refuses_second_write(shared_cluster):
+    connection = shared_cluster.connect()
     execute(connection, SCHEMA.format(element_type="label"))
     try:
         execute(connection, "BEGIN")

@@ -20,10 +20,10 @@ LIST_VALID_PENDING_INDEXES = """
 
 
 @pytest.mark.cluster(replicas=1, dispatchers=1)
-def test_pending_index_appears_valid(cluster):
+def test_pending_index_appears_valid(shared_cluster):
     with ThreadPoolExecutor() as executor:
-        cluster.execute("CREATE TABLE fans (email text)")
-        reader, builder = cluster.connect(), cluster.connect()
+        shared_cluster.execute("CREATE TABLE fans (email text)")
+        reader, builder = shared_cluster.connect(), shared_cluster.connect()
         statement = "CREATE INDEX CONCURRENTLY ON fans (email)"
         for build_number in range(1, BUILD_COUNT + 1):
             build = executor.submit(execute, builder, statement)

@@ -19,11 +19,11 @@ WAITER_SQL = "SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
 
 
 @pytest.mark.cluster(replicas=1, dispatchers=1)
-def test_rolled_back_creation_changes_generated_name(cluster):
-    first = cluster.connect()
+def test_rolled_back_creation_changes_generated_name(shared_cluster):
+    first = shared_cluster.connect()
     execute(first, f"BEGIN; {CREATE_SQL}; ")
-    creation = concurrent.futures.ThreadPoolExecutor().submit(cluster.execute, CREATE_SQL)
-    if not wait_until(lambda: cluster.execute(WAITER_SQL), 60):
+    creation = concurrent.futures.ThreadPoolExecutor().submit(shared_cluster.execute, CREATE_SQL)
+    if not wait_until(lambda: shared_cluster.execute(WAITER_SQL), 60):
         raise RuntimeError("the second CREATE TABLE did not wait within 60 s")
     execute(first, "ROLLBACK")
     try:
@@ -31,7 +31,7 @@ def test_rolled_back_creation_changes_generated_name(cluster):
     except psycopg2.Error as error:
         pytest.fail(f"CREATE TABLE failed with {error.pgcode}: {error}")
     # These names have a number on one server too.
-    cluster.execute(f"ALTER TABLE orders RENAME TO old_orders; {CREATE_SQL}")
-    cluster.execute("CREATE TABLE seats (id int CONSTRAINT Seats_Key2 UNIQUE)")
-    names = cluster.execute("SELECT sequencename FROM pg_sequences WHERE schemaname = 'public' ORDER BY 1")
+    shared_cluster.execute(f"ALTER TABLE orders RENAME TO old_orders; {CREATE_SQL}")
+    shared_cluster.execute("CREATE TABLE seats (id int CONSTRAINT Seats_Key2 UNIQUE)")
+    names = shared_cluster.execute("SELECT sequencename FROM pg_sequences WHERE schemaname = 'public' ORDER BY 1")
     assert names == [("orders_id_seq",), ("orders_id_seq1",)], f"sequences: {names}"

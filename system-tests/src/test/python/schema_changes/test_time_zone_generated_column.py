@@ -16,8 +16,8 @@ INSERT = "INSERT INTO passes VALUES (%s, '2027-02-01', '2027-03-01') RETURNING i
 
 
 @pytest.mark.cluster(dispatchers=1)
-def test_time_zone_generated_column(cluster):
-    connection = cluster.connect()
+def test_time_zone_generated_column(shared_cluster):
+    connection = shared_cluster.connect()
     error = execute_until_error(connection, """
         CREATE TABLE passes (id int PRIMARY KEY, starts_at timestamptz, ends_at timestamptz,
             duration interval GENERATED ALWAYS AS (age(ends_at, starts_at)) STORED)""")
@@ -28,4 +28,4 @@ def test_time_zone_generated_column(cluster):
     execute(connection, "BEGIN ISOLATION LEVEL READ COMMITTED")
     returned_rows += execute(connection, INSERT, [2])
     execute(connection, "COMMIT")
-    check_replicas(cluster, "SELECT id, duration::text FROM passes ORDER BY id", returned_rows)
+    check_replicas(shared_cluster, "SELECT id, duration::text FROM passes ORDER BY id", returned_rows)

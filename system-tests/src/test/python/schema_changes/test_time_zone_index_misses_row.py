@@ -11,8 +11,8 @@ from support.sql import execute
 
 
 @pytest.mark.cluster(dispatchers=1)
-def test_time_zone_index_misses_row(cluster):
-    connection = cluster.connect()
+def test_time_zone_index_misses_row(shared_cluster):
+    connection = shared_cluster.connect()
     execute(connection, "SET TimeZone = 'Europe/Berlin'")
     execute(connection, "SET enable_seqscan = off")
     execute(connection, "CREATE TABLE passes (id int PRIMARY KEY, starts_at timestamptz, ends_at timestamptz)")

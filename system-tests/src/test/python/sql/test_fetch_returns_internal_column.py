@@ -12,9 +12,9 @@ from support.wire import WireConnection, encode_message
 
 
 @pytest.mark.cluster(replicas=1, dispatchers=1)
-def test_fetch_returns_internal_column(cluster):
-    cluster.execute("CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1)")
-    connection = WireConnection(cluster.port)
+def test_fetch_returns_internal_column(shared_cluster):
+    shared_cluster.execute("CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1)")
+    connection = WireConnection(shared_cluster.port)
     connection.run_query("BEGIN")
     sql = b"SELECT id FROM jobs" + (b" FOR UPDATE")
     connection.socket.sendall(encode_message(b"P", b"\0" + sql + bytes(3)) + encode_message(b"B", b"jobs" + bytes(8))

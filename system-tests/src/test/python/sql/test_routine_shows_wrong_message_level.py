@@ -11,9 +11,9 @@ from support.sql import execute
 
 
 @pytest.mark.cluster(replicas=1, dispatchers=1)
-def test_routine_shows_wrong_message_level(cluster):
+def test_routine_shows_wrong_message_level(shared_cluster):
     query = "SHOW ALL"
-    connection = cluster.connect()
+    connection = shared_cluster.connect()
     execute(connection, f"""CREATE FUNCTION list_settings() RETURNS TABLE (name text, value text, description text)
         LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY EXECUTE '{query}'; END $$""")
     execute(connection, "SET client_min_messages = warning")

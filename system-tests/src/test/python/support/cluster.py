@@ -29,6 +29,7 @@ class Cluster:
     """Starts on entry. On exit it stops every node and deletes its files."""
 
     def __init__(self, engine="postgres", replicas=2, certifiers=1, dispatchers=2, settings=None, java_options="-Xmx1g"):
+        self.replica_count = replicas
         self.environment = dict(os.environ, LAZYREP_PASSWORD=PASSWORD,
                                 LAZYREP_JAVA_OPTIONS=f"{QUICK_START_JAVA_OPTIONS} {java_options}")
         self.up_options = [f"--engine={engine}", f"--replicas={replicas}",

@@ -1,7 +1,6 @@
-"""Minimal PostgreSQL protocol clients, for tests that need the exact messages of a reply."""
+"""A minimal PostgreSQL protocol client, for tests that need the exact messages of a reply."""
 
 import base64
-import contextlib
 import dataclasses
 import hashlib
 import hmac
@@ -22,6 +21,7 @@ class Reply:
     rows: list = dataclasses.field(default_factory=list)
     sql_state: str | None = None
     message: str = ""
+    detail: str = ""
     is_closed: bool = False
 
 
@@ -80,7 +80,7 @@ class WireConnection:
                 reply.rows.append(decode_row(body))
             elif message_type == b"E" and reply.sql_state is None:
                 fields = {field[:1]: field[1:].decode() for field in body.split(b"\0") if field}
-                reply.sql_state, reply.message = fields[b"C"], fields[b"M"]
+                reply.sql_state, reply.message, reply.detail = fields[b"C"], fields[b"M"], fields.get(b"D", "")
 
     def run_query(self, sql):
         try:
@@ -88,6 +88,13 @@ class WireConnection:
         except ConnectionError:
             return Reply(is_closed=True)
         return self.read_reply()
+
+    def execute(self, sql):
+        """Returns the rows of `sql`, which must succeed."""
+        reply = self.run_query(sql)
+        if reply.sql_state or reply.is_closed:
+            raise RuntimeError(f"{sql} failed: {reply}")
+        return reply.rows
 
     def send_cancel_request(self, port=None):
         """Returns once the server has closed the cancel connection, as libpq's PQcancel does."""
@@ -119,44 +126,3 @@ def decode_row(body):
         values.append(None if length < 0 else body[offset:offset + length].decode())
         offset += max(length, 0)
     return tuple(values)
-
-
-class WireSession:
-    """Uses the socket of an authenticated psycopg2 connection."""
-
-    def __init__(self, connection, timeout_seconds=60):
-        self.connection = connection
-        self.socket = socket.socket(fileno=os.dup(connection.fileno()))
-        self.socket.settimeout(timeout_seconds)
-        self.reader = self.socket.makefile("rb")
-
-    def send_query(self, sql):
-        body = sql.encode() + b"\0"
-        self.socket.sendall(b"Q" + struct.pack("!i", len(body) + 4) + body)
-
-    def read_response(self):
-        """Returns the (type, body) pairs up to ReadyForQuery or the end of the connection."""
-        messages = []
-        with contextlib.suppress(ConnectionError):
-            while len(header := self.reader.read(5)) == 5:
-                messages.append((chr(header[0]), self.reader.read(struct.unpack("!i", header[1:])[0] - 4)))
-                if messages[-1][0] == "Z":
-                    break
-        return messages
-
-    def run_query(self, sql):
-        self.send_query(sql)
-        return self.read_response()
-
-    def close(self):
-        self.reader.close()
-        self.socket.close()
-        self.connection.close()
-
-
-def find_error_fields(messages):
-    """Returns the fields of the first ErrorResponse by their type letter, or None."""
-    for message_type, body in messages:
-        if message_type == "E":
-            return {field[0]: field[1:] for field in body.decode().split("\0") if field}
-    return None

@@ -12,8 +12,7 @@ import re
 
 from support.cluster import Cluster
 from support.processes import pause_processes
-from support.sql import execute
-from support.wire import WireSession, find_error_fields
+from support.wire import WireConnection
 
 
 def test_lock_holder_08007_without_id():
@@ -21,12 +20,12 @@ def test_lock_holder_08007_without_id():
         cluster.execute("CREATE TABLE payments (id int PRIMARY KEY)")
         followers = [node["pid"] for node in cluster.get_status()["nodes"]
                      if node["role"] == "certifier" and not node["leader"]]
-        connection = cluster.connect()
-        execute(connection, "SELECT pg_advisory_lock(1)")
-        execute(connection, "BEGIN; INSERT INTO payments VALUES (1)")
+        connection = WireConnection(cluster.port)
+        connection.execute("SELECT pg_advisory_lock(1)")
+        connection.execute("BEGIN; INSERT INTO payments VALUES (1)")
         with pause_processes(followers):
-            error = find_error_fields(WireSession(connection).run_query("COMMIT"))
-    if error is None or error["C"] != "08007":
+            reply = connection.run_query("COMMIT")
+    if reply.sql_state != "08007":
         return
-    has_id = re.search(r"([0-9a-f]+-){3}[0-9a-f]{16}", error.get("D", "")) is not None
-    assert has_id, f"COMMIT got 08007 with message {error['M']!r} and detail {error.get('D')!r}"
+    has_id = re.search(r"([0-9a-f]+-){3}[0-9a-f]{16}", reply.detail) is not None
+    assert has_id, f"COMMIT got 08007 with message {reply.message!r} and detail {reply.detail!r}"

@@ -22,8 +22,8 @@ SCHEMA = """
 
 
 @pytest.mark.cluster(replicas=1, dispatchers=1)
-def test_refresh_trigger_refuses_restored_row(cluster):
-    connection = cluster.connect()
+def test_refresh_trigger_refuses_restored_row(shared_cluster):
+    connection = shared_cluster.connect()
     execute(connection, SCHEMA)
     try:
         execute(connection, "BEGIN")
