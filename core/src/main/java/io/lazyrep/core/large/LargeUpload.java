@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,7 @@ public final class LargeUpload {
 
   private CompletableFuture<?> pendingCall = CompletableFuture.completedFuture(null);
   private Runnable drainListener = () -> {};
+  private Function<Command.AddPart, Command> partWrapper = part -> part;
   private @Nullable SqlErrorException failure;
   private @Nullable Cancellable timer;
   private int commandCount;
@@ -88,6 +90,11 @@ public final class LargeUpload {
     this.header = header;
     nextSendNanos = scheduler.getNanoTime();
     busyUntilNanos = nextSendNanos;
+  }
+
+  /** {@code wrapper} returns the command that logs a part. Must precede {@link #begin}. */
+  public void setPartWrapper(Function<Command.AddPart, Command> wrapper) {
+    partWrapper = wrapper;
   }
 
   /**
@@ -313,7 +320,7 @@ public final class LargeUpload {
   private void submit(Command command, Consumer<CommandResult> callback) {
     if (failure == null) {
       certifier.submit(
-          command,
+          command instanceof Command.AddPart part ? partWrapper.apply(part) : command,
           answer -> {
             if (failure == null) {
               callback.accept(answer);

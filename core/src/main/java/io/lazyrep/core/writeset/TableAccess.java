@@ -33,6 +33,10 @@ public record TableAccess(
     this(table, mode, stableSinceVersion, exclusiveKeys, sharedKeys, null);
   }
 
+  public TableAccess withStableSinceVersion(long version) {
+    return new TableAccess(table, mode, version, exclusiveKeys, sharedKeys, scopes);
+  }
+
   /** Returns this access with no conflict keys, and for any scope. */
   public TableAccess withoutKeys() {
     return new TableAccess(table, mode, stableSinceVersion, new long[0], new long[0]);

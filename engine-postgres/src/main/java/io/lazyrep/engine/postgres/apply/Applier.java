@@ -410,10 +410,7 @@ public final class Applier {
       throw new IllegalArgumentException(
           "version " + writeset.version() + " cannot commit in place at " + position.version());
     }
-    byte[] changes =
-        LargeRecord.decode(writeset.changes()) instanceof LargeRecord.Commit large
-            ? large.changes()
-            : writeset.changes();
+    byte[] changes = getFinalChanges(writeset);
     return Changes.computeInlineIfSmall(
             changes.length, eventLoop, () -> Changes.decode(changes).steps())
         .thenCompose(
@@ -428,6 +425,19 @@ public final class Applier {
                           .thenApply(
                               hasCommitted -> hasCommitted ? writeset.getPosition() : position));
             });
+  }
+
+  /** Must precede the commit of a transaction of {@link #adoptCommits} that can truncate. */
+  public void recordTruncations(CommittedWriteset writeset) {
+    recordRewrites(
+        Changes.decode(getFinalChanges(writeset)).steps(), getCatalog(), writeset.version());
+  }
+
+  /** Returns all changes of a writeset, or those in the commit record of a large transaction. */
+  private static byte[] getFinalChanges(CommittedWriteset writeset) {
+    return LargeRecord.decode(writeset.changes()) instanceof LargeRecord.Commit large
+        ? large.changes()
+        : writeset.changes();
   }
 
   /**

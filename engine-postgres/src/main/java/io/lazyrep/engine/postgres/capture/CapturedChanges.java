@@ -2,6 +2,7 @@ package io.lazyrep.engine.postgres.capture;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.writeset.Notification;
 import io.lazyrep.core.writeset.TableAccess;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What a transaction has written and locked. It no longer needs the transaction's connection. */
@@ -69,6 +71,7 @@ public final class CapturedChanges {
 
   private @Nullable LargeSubmission submission;
   private boolean keepsLocks;
+  private Function<Command.AddPart, Command> partWrapper = part -> part;
 
   /** {@code initialCatalog} is the schema before the transaction's first write. */
   CapturedChanges(
@@ -108,6 +111,11 @@ public final class CapturedChanges {
 
   public boolean isLarge() {
     return largeRows != null;
+  }
+
+  /** {@code wrapper} returns the command that logs a part, if the transaction is large. */
+  public void setPartWrapper(Function<Command.AddPart, Command> wrapper) {
+    partWrapper = wrapper;
   }
 
   /** Tells whether the transaction stays open while its writeset is built, and until its commit. */
@@ -225,7 +233,7 @@ public final class CapturedChanges {
     submission =
         new LargeSubmission(context, new LargeSource(largeRows, snapshotVersion), assigner);
     return submission
-        .start(keepsLocks)
+        .start(keepsLocks, partWrapper)
         .<@Nullable Writeset>thenApply(
             result ->
                 result.commitRecord().changesSchema()

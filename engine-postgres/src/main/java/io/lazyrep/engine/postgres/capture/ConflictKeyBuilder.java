@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres.capture;
 
 import io.lazyrep.core.Hashing;
+import io.lazyrep.core.lease.LockMarker;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.scope.ScopeSet;
 import io.lazyrep.core.writeset.ReadLocks;
@@ -60,6 +61,9 @@ final class ConflictKeyBuilder {
 
     /** The shared keys of {@code FOR KEY SHARE} locks, including those of foreign key checks. */
     final LongOpenHashSet keyShareKeys = new LongOpenHashSet(0);
+
+    /** The row keys of explicit locks, without those of the rows that are written afterwards. */
+    final LongOpenHashSet unwrittenRowKeys = new LongOpenHashSet(0);
 
     final ScopeSet scopes = new ScopeSet();
 
@@ -286,7 +290,8 @@ final class ConflictKeyBuilder {
   }
 
   List<TableAccess> build() {
-    keyedEvents.forEach(this::addKeys);
+    keyedEvents.stream().filter(CaptureEvent::isRowLock).forEach(this::addKeys);
+    keyedEvents.stream().filter(CaptureEvent::isRowWrite).forEach(this::addKeys);
     List<TableAccess> tables = new ArrayList<>(accesses.size());
     accesses.forEach(
         (rootName, access) -> {
@@ -295,6 +300,9 @@ final class ConflictKeyBuilder {
             access.raiseToWrite();
           }
           access.sharedKeys.removeAll(access.exclusiveKeys);
+          if (!access.unwrittenRowKeys.isEmpty()) {
+            access.sharedKeys.add(LockMarker.getKey(rootName));
+          }
           tables.add(
               new TableAccess(
                   rootName,
@@ -345,6 +353,11 @@ final class ConflictKeyBuilder {
       boolean isShared =
           event.kind() == CaptureEvent.FOR_SHARE || event.kind() == CaptureEvent.FOR_KEY_SHARE;
       (isShared ? access.sharedKeys : access.exclusiveKeys).add(hash);
+      if (event.isRowWrite()) {
+        access.unwrittenRowKeys.remove(hash);
+      } else if (event.kind() != CaptureEvent.FOR_KEY_SHARE) {
+        access.unwrittenRowKeys.add(hash);
+      }
     }
     if (event.isRowLock()
         || (oldImage != null

@@ -2,6 +2,7 @@ package io.lazyrep.engine.postgres.capture;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.large.LargeUpload;
 import io.lazyrep.core.large.LockCoverage;
 import io.lazyrep.core.memory.MemoryBudget;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +76,7 @@ final class LargeSubmission {
   private final Reservation memory = MemoryBudget.getNodeBudget().createReservation();
   private final List<TableName> truncatedTables = new ArrayList<>();
   private @Nullable LargeUpload upload;
+  private Function<Command.AddPart, Command> partWrapper = part -> part;
   private boolean isClosed;
 
   LargeSubmission(CaptureContext context, Source source, CapturedChanges.VersionAssigner assigner) {
@@ -85,7 +88,8 @@ final class LargeSubmission {
   }
 
   /** {@code isInPlace} tells whether the client's transaction keeps its locks until its commit. */
-  CompletableFuture<Result> start(boolean isInPlace) {
+  CompletableFuture<Result> start(boolean isInPlace, Function<Command.AddPart, Command> wrapper) {
+    partWrapper = wrapper;
     CompletableFuture<?> ownApply =
         context.applier().getEarlyApplier().addOrigin(largeId, isInPlace);
     return CompletableFuture.supplyAsync(() -> submitTransaction(ownApply), LargeContext.WORKERS)
@@ -171,6 +175,7 @@ final class LargeSubmission {
     upload =
         new LargeUpload(
             member.scheduler(), member.certifier(), largeId, large.bytesPerSecond(), header);
+    upload.setPartWrapper(partWrapper);
     if (isClosed) {
       upload.close();
     }

@@ -257,6 +257,10 @@ public final class ReplicatedDatabase {
     return new TransactionCapture(captureContext, client);
   }
 
+  public boolean hasPendingIndexes() {
+    return !applier.getPendingIndexes().getMemberships().isEmpty();
+  }
+
   public EarlyApplier getEarlyApplier() {
     return applier.getEarlyApplier();
   }

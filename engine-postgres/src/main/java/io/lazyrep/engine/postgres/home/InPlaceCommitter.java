@@ -131,12 +131,15 @@ public final class InPlaceCommitter {
 
   /** Must precede the submission of the result's writeset, which replaces {@code writeset}. */
   public PendingCommit add(
-      PendingCommit.Owner owner, Writeset writeset, List<Step> sequenceBounds) {
+      PendingCommit.Owner owner,
+      Writeset writeset,
+      List<Step> sequenceBounds,
+      boolean mayTruncate) {
     Writeset tagged =
         LargeRecord.isLargeRecord(writeset.changes())
             ? writeset
             : writeset.withChanges(Changes.appendTag(writeset.changes(), nextTag++));
-    PendingCommit commit = new PendingCommit(owner, tagged, sequenceBounds);
+    PendingCommit commit = new PendingCommit(owner, tagged, sequenceBounds, mayTruncate);
     commitsByTag.put(readTag(tagged.changes()), commit);
     return commit;
   }
@@ -162,7 +165,9 @@ public final class InPlaceCommitter {
     }
     CompletableFuture<Void> preparation = new CompletableFuture<>();
     commit.preparation = preparation;
-    commit.timeout = scheduler.schedule(VERDICT_TIMEOUT, commit.owner::endCommitInPlace);
+    if (commit.owner.hasVerdictTimeout()) {
+      commit.timeout = scheduler.schedule(VERDICT_TIMEOUT, commit.owner::endCommitInPlace);
+    }
     PendingCommit.sendPreparation(commit.owner, secret)
         .whenComplete(
             (transactionId, failure) -> {
@@ -272,6 +277,9 @@ public final class InPlaceCommitter {
       PendingCommit commit = chain.get(index);
       LogPosition position = batch.get(index).getPosition();
       unregister(commit);
+      if (commit.mayTruncate) {
+        applier.recordTruncations(batch.get(index));
+      }
       reached =
           reached.thenCombine(
               sendCommit(commit, position, predecessorId),

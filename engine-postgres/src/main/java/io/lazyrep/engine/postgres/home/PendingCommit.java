@@ -21,10 +21,18 @@ public final class PendingCommit {
     /** Whether the events table can have rows of the transaction. */
     boolean hasEvents();
 
+    /** Whether it is rolled back if its writeset does not appear soon. */
+    boolean hasVerdictTimeout();
+
     /**
      * The transaction is about to commit. Nothing but {@link #endCommitInPlace} may interrupt it.
      */
     void beginCommitInPlace();
+
+    /** Takes the {@code result} of its commit, and returns the future to use instead. */
+    default CompletableFuture<Void> watchCommit(CompletableFuture<Void> result) {
+      return result;
+    }
 
     /** Releases the backend, after a rollback unless it has committed. */
     void endCommitInPlace();
@@ -38,6 +46,7 @@ public final class PendingCommit {
 
   final Owner owner;
   final List<Step> sequenceBounds;
+  final boolean mayTruncate;
 
   /**
    * Completes once {@link #transactionId} is known, or will never be. Null before the submission.
@@ -51,7 +60,8 @@ public final class PendingCommit {
 
   private final Writeset writeset;
 
-  PendingCommit(Owner owner, Writeset writeset, List<Step> sequenceBounds) {
+  PendingCommit(Owner owner, Writeset writeset, List<Step> sequenceBounds, boolean mayTruncate) {
+    this.mayTruncate = mayTruncate;
     this.owner = owner;
     this.writeset = writeset;
     this.sequenceBounds = sequenceBounds;
@@ -77,6 +87,6 @@ public final class PendingCommit {
     owner.beginCommitInPlace();
     connection.enqueue(ORDER, secret, position.version(), position.hash(), predecessorId);
     connection.enqueue("COMMIT");
-    return connection.sync();
+    return owner.watchCommit(connection.sync());
   }
 }

@@ -27,6 +27,11 @@ public interface Borrower {
     return false;
   }
 
+  /** Whether its writeset is submitted under the lease, so that no statement may be cancelled. */
+  default boolean isCommitPending() {
+    return false;
+  }
+
   /** Whether its session held an advisory lock when it started. */
   default boolean hasAdvisoryLocks() {
     return false;

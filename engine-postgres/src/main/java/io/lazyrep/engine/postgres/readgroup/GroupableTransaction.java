@@ -6,12 +6,14 @@ import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.engine.postgres.analysis.ProfileCache;
 import io.lazyrep.engine.postgres.connection.ExecutionErrors;
 import io.lazyrep.engine.postgres.reply.ReplyCollector;
 import io.lazyrep.engine.postgres.transaction.PostgresTransaction;
 import io.lazyrep.engine.postgres.transaction.TransactionServices;
 import io.lazyrep.replica.engine.EngineTransaction;
+import io.lazyrep.replica.engine.HomeContext;
 import io.lazyrep.replica.engine.TransactionListener;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +95,26 @@ public final class GroupableTransaction implements EngineTransaction {
   @Override
   public void commitLocalState(long version) {
     getSoloTransaction().commitLocalState(version);
+  }
+
+  @Override
+  public void enterLease(HomeContext context) {
+    getSoloTransaction().enterLease(context);
+  }
+
+  @Override
+  public TableSet listLockedTables() {
+    return getSoloTransaction().listLockedTables();
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmLocks() {
+    return getSoloTransaction().confirmLocks();
+  }
+
+  @Override
+  public void prepareCommit() {
+    getSoloTransaction().prepareCommit();
   }
 
   @Override

@@ -202,7 +202,7 @@ public final class BlockerResolver {
     if (backend.borrower != null) {
       aborts.increment();
       blockerNanos.put(processId, pollNanos);
-      if (!backend.connection.isIdle()) {
+      if (!backend.connection.isIdle() && !backend.borrower.isCommitPending()) {
         backend.startCancelling();
       }
       backend.borrower.interruptWith(error);

@@ -97,7 +97,7 @@ final class HomeCommit implements PendingCommit.Owner {
 
   /** Returns what the dispatcher must submit for {@code writeset}. */
   Writeset offerWriteset(CapturedChanges changes, Writeset writeset) {
-    offer = committer.add(this, writeset, changes.listSequenceBounds());
+    offer = committer.add(this, writeset, changes.listSequenceBounds(), false);
     return offer.getWriteset();
   }
 
@@ -133,17 +133,17 @@ final class HomeCommit implements PendingCommit.Owner {
 
   @Override
   public boolean hasEvents() {
-    RowCaptureMode captureMode = transaction.getWriter().getEffects().getCaptureMode();
-    return captureMode == null || captureMode.usesTriggers();
+    return transaction.getWriter().getEffects().mayHaveEvents();
+  }
+
+  @Override
+  public boolean hasVerdictTimeout() {
+    return true;
   }
 
   @Override
   public void beginCommitInPlace() {
-    transaction.changeState(TransactionState.COMMITTING);
-    if (transaction.getWriter().getEffects().hasSessionEffects()) {
-      // The commit keeps the session-level settings that a rollback would undo.
-      transaction.getBackend().settings = null;
-    }
+    transaction.beginCommitInPlace();
   }
 
   @Override

@@ -1,11 +1,14 @@
 package io.lazyrep.engine.postgres.transaction;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.capture.CapturedChanges;
 import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,9 @@ interface LockProtocol {
 
   /** Precedes the statements that end the last run. */
   default void beginFinish() {}
+
+  /** Follows the statements that end the last run, unless they roll back. */
+  default void endFinish() {}
 
   /** The backend has sent an error, and may have released locks. */
   default void onError() {}
@@ -53,6 +59,16 @@ interface LockProtocol {
   /** Must directly follow the last reply of the last run. */
   CapturedChanges.VersionAssigner createVersionAssigner();
 
+  /** Returns the command that logs {@code part} of a large transaction. */
+  default Command wrapPart(Command.AddPart part) {
+    return part;
+  }
+
+  /** Returns a future of what must be certified for the built {@code writeset}, or of null. */
+  default CompletableFuture<@Nullable Writeset> finishWriteset(@Nullable Writeset writeset) {
+    return CompletableFuture.<@Nullable Writeset>completedFuture(writeset);
+  }
+
   boolean canCommitInPlace(CapturedChanges changes);
 
   /** Precedes the build of a writeset that commits in place. Returns the assigner for the build. */
@@ -68,10 +84,43 @@ interface LockProtocol {
   /** Precedes the report of the last run. Returns whether the transaction stays open. */
   boolean awaitsCommit(Outcome outcome);
 
+  /** See {@code EngineTransaction.listLockedTables}. */
+  default TableSet listLockedTables() {
+    return TableSet.NONE;
+  }
+
+  /** See {@code EngineTransaction.confirmLocks}. */
+  default CompletableFuture<Void> confirmLocks() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** See {@code EngineTransaction.prepareCommit}. */
+  default void prepareCommit() {}
+
+  /** Takes the {@code result} of the backend's commit, and returns the future to use instead. */
+  default CompletableFuture<Void> watchCommit(CompletableFuture<Void> result) {
+    return result;
+  }
+
+  /** See {@code Borrower.isCommitPending}. */
+  default boolean isCommitPending() {
+    return false;
+  }
+
+  /** Returns true if the engine must not abort the transaction with {@code error} now. */
+  default boolean deferAbort(SqlError error) {
+    return false;
+  }
+
   /** The transaction has been certified as {@code version}. */
   void onCertified(long version);
 
   default void onCancel() {}
+
+  /**
+   * Follows {@link #close} if a new transaction will repeat the run. Another close cancels that.
+   */
+  default void onSuspended() {}
 
   /** Precedes {@link #close} if the engine aborts the transaction. */
   default void onEngineAbort() {}

@@ -119,6 +119,10 @@ public final class OperationWriter {
     if (start.isReadCommitted()) {
       command += " ISOLATION LEVEL READ COMMITTED";
       tracker = protocol.createTracker(context, backend);
+      if (tracker.reliesOnNativeLocks()) {
+        effects.disableWalInspection();
+        snapshotCheck.disable();
+      }
     } else if (context.settings().hasDefaultIsolation()) {
       command += " ISOLATION LEVEL REPEATABLE READ";
     }
@@ -465,7 +469,7 @@ public final class OperationWriter {
               clause, handler, image -> receiver.onReturnedRow(clause, image, savepointNumber)));
     } else {
       if (clause != null && clause.isLock()) {
-        Objects.requireNonNull(capture).trackRowLocks(connection);
+        effects.trackRowLocks();
       }
       connection.writeExecute(portal, rowLimit, portals.filterReplies(portal, handler));
     }

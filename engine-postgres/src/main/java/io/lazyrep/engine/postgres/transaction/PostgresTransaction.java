@@ -7,6 +7,7 @@ import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.engine.postgres.analysis.ProfileCache;
 import io.lazyrep.engine.postgres.apply.SnapshotGate;
@@ -18,6 +19,7 @@ import io.lazyrep.engine.postgres.pool.Borrower;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.replica.engine.EngineTransaction;
+import io.lazyrep.replica.engine.HomeContext;
 import io.lazyrep.replica.engine.TransactionListener;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +85,9 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
   /** Must precede the first run, if that repeats the one of {@code previous}. */
   public void inheritState(PostgresTransaction previous) {
     certifiedLocks.inheritState(previous.certifiedLocks);
+    if (previous.protocol instanceof LeasedLocks leased) {
+      protocol = leased.createSuccessor(this);
+    }
   }
 
   @Override
@@ -204,7 +209,13 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
   /** Ends, and passes the task that repeats the first run to {@code scheduler}. */
   void suspend(Function<Runnable, Cancellable> scheduler) {
     end();
-    suspension = scheduler.apply(() -> restarter.accept(run.operations(), run.finishes()));
+    protocol.onSuspended();
+    Cancellable restart = scheduler.apply(() -> restarter.accept(run.operations(), run.finishes()));
+    suspension =
+        () -> {
+          restart.cancel();
+          protocol.close();
+        };
   }
 
   void completeRun(Outcome outcome) {
@@ -226,6 +237,43 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
       end();
     }
     reporter.reportCompletion(output, completion);
+  }
+
+  @Override
+  public void enterLease(HomeContext context) {
+    protocol = new LeasedLocks(this, services, start, context);
+    if (hasEnded()) {
+      protocol.close();
+    }
+  }
+
+  @Override
+  public TableSet listLockedTables() {
+    return protocol.listLockedTables();
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmLocks() {
+    return protocol.confirmLocks();
+  }
+
+  @Override
+  public void prepareCommit() {
+    protocol.prepareCommit();
+  }
+
+  @Override
+  public boolean isCommitPending() {
+    return protocol.isCommitPending();
+  }
+
+  /** Nothing but {@link #end} interrupts the transaction from now on. */
+  void beginCommitInPlace() {
+    changeState(TransactionState.COMMITTING);
+    if (getWriter().getEffects().hasSessionEffects()) {
+      // The commit keeps the session-level settings that a rollback would undo.
+      getBackend().settings = null;
+    }
   }
 
   @Override
@@ -252,6 +300,7 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
   @Override
   public void commitLocalState(long version) {
     if (reporter.beginRequest(getSnapshotVersion()) && state == TransactionState.AWAITING_VERDICT) {
+      protocol.onCertified(version);
       services.getApplyCoordinator().resolvePendingCommit(this, version);
     }
   }
@@ -314,7 +363,7 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
 
   @Override
   public void abortWith(SqlError error) {
-    if (state == TransactionState.ENDED || state == TransactionState.COMMITTING) {
+    if (hasEnded() || state == TransactionState.COMMITTING || protocol.deferAbort(error)) {
       return;
     }
     boolean losesSession = start.isPinned() && !services.getPool().isPinned(start.session());
@@ -322,10 +371,13 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
       getExecutor().recordCost();
     }
     protocol.onEngineAbort();
+    endWith(losesSession ? new Outcome.SessionLost(error.message()) : new Outcome.Aborted(error));
+  }
+
+  /** Rolls back, and reports {@code outcome} to the current or next run. */
+  void endWith(Outcome outcome) {
     end();
-    reporter.reportAbort(
-        losesSession ? new Outcome.SessionLost(error.message()) : new Outcome.Aborted(error),
-        getSnapshotVersion());
+    reporter.reportAbort(outcome, getSnapshotVersion());
   }
 
   void end() {

@@ -110,6 +110,10 @@ final class RunExecutor implements ReplyCollector.Listener {
       snapshotVersion = services.getAppliedVersion();
       snapshotGuard.beginRunWithoutParallelBatches();
     } else if (snapshotGuard != null) {
+      if (transaction.getProtocol() instanceof LeasedLocks) {
+        snapshotGuard.setVersionListener(
+            version -> snapshotVersion = Math.max(snapshotVersion, version));
+      }
       snapshotGuard.beginRun();
     }
     writer.writeOperations(transaction.getRun().operations(), transaction.getRun().entries());

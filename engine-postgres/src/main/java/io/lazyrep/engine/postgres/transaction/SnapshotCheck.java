@@ -29,10 +29,17 @@ public final class SnapshotCheck {
   /** The relations that the backend has locked after the current run, once it has been asked. */
   private @Nullable List<Long> lockedOids;
 
+  private boolean isEnabled = true;
+
   SnapshotCheck(TransactionServices services, AnalysisContext context, PooledBackend backend) {
     this.services = services;
     this.context = context;
     this.backend = backend;
+  }
+
+  /** Must precede the first statement. Every snapshot then counts as valid. */
+  void disable() {
+    isEnabled = false;
   }
 
   void beginRun() {
@@ -46,6 +53,10 @@ public final class SnapshotCheck {
    * {@code isAnalyzable} is false if the session's own state can change the statement's meaning.
    */
   void addStatement(StatementProfile profile, StatementFacts facts, boolean isAnalyzable) {
+    // LOCK TABLE reads no row, and a query for its tables would take the snapshot.
+    if (!isEnabled || profile.kind() == StatementKind.LOCK) {
+      return;
+    }
     mayHaveReleasedLocks |=
         profile.kind() == StatementKind.ROLLBACK_TO
             || profile.effects().mayReleaseLocks()
@@ -110,7 +121,7 @@ public final class SnapshotCheck {
    * an exception handler releases locks.
    */
   void addDeferredTriggers(boolean isPinned) {
-    if (canRoutinesReleaseLocks(isPinned)) {
+    if (isEnabled && canRoutinesReleaseLocks(isPinned)) {
       runFacts.add(StatementFacts.UNKNOWN);
     }
   }

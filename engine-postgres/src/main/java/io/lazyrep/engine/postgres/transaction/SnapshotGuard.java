@@ -11,6 +11,7 @@ import io.lazyrep.pgwire.FrontendMessages;
 import io.lazyrep.sql.StatementKind;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,11 @@ public final class SnapshotGuard implements SnapshotGate.CheckListener {
   private State state = State.UNUSED;
   private int runCount;
   private boolean hasSentQuery;
+
+  /** Whether the transaction can have waited, for its client or a lock, before its snapshot. */
+  private boolean mayHaveWaited;
+
+  private @Nullable LongConsumer versionListener;
   private Cancellable parallelBatchExclusion = () -> {};
   private Cancellable commitDelay = () -> {};
 
@@ -61,9 +67,14 @@ public final class SnapshotGuard implements SnapshotGate.CheckListener {
     this.appliedVersion = appliedVersion;
   }
 
+  /** Makes it read the version of a snapshot that is taken after a wait, for {@code listener}. */
+  void setVersionListener(LongConsumer listener) {
+    versionListener = listener;
+  }
+
   /** Must precede the requests of each run. */
   void beginRun() {
-    runCount++;
+    mayHaveWaited |= runCount++ > 0;
     if (state == State.UNUSED) {
       commitDelay.cancel();
       commitDelay = gate.delayCommits();
@@ -84,6 +95,7 @@ public final class SnapshotGuard implements SnapshotGate.CheckListener {
       ProfileCache.@Nullable Entry[] entries,
       ReplyCollector replies) {
     ProfileCache.Entry entry = entries[index];
+    mayHaveWaited |= entry != null && entry.profile.kind() == StatementKind.LOCK;
     if (entry == null
         || !(operation instanceof Operation.Bind || operation instanceof Operation.Query)
         || KINDS_WITHOUT_SNAPSHOT.contains(entry.profile.kind())) {
@@ -95,6 +107,12 @@ public final class SnapshotGuard implements SnapshotGate.CheckListener {
     }
     protectStatements(
         hasOnlyShortQueries(entries), replies.createHandler(index, ReplyCollector.Filter.NONE));
+    LongConsumer listener = versionListener;
+    if (listener != null && mayHaveWaited && connection.getTransactionStatus() != 'E') {
+      connection
+          .enqueue("SELECT lazyrep_internal.read_snapshot_version()")
+          .thenAccept(result -> listener.accept(result.getOnlyRow().getLong(0)));
+    }
     if (isRepeatable()) {
       commitDelay.cancel();
     } else if (state == State.CHECKING) {

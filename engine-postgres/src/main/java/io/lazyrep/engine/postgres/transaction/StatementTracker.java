@@ -11,6 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows the statements of one transaction, to decide how its writeset is certified. */
 interface StatementTracker {
+  /**
+   * Whether the server has ordered it with every writer and truncation of its tables, so that its
+   * row locks need no keys and its snapshots no check.
+   */
+  default boolean reliesOnNativeLocks() {
+    return false;
+  }
+
   /** Must precede each run, except one that continues a {@code COPY}. */
   void beginRun();
 

@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres.transaction;
 
 import io.lazyrep.core.certification.message.Homing;
+import io.lazyrep.core.lease.LockMarker;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.analysis.CodeIndex;
@@ -12,6 +13,7 @@ import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.sql.StatementKind;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -153,7 +155,7 @@ final class StatementVersions {
         Math.min(firstVersion, services.getAppliedVersion()),
         writeset ->
             holderFilter
-                .assignVersions(assignVersions(writeset))
+                .assignVersions(assignVersions(removeLockMarkers(writeset)))
                 .thenApply(
                     raised -> extendTableLocks(raised, findLockVersions(writeset, changes))));
   }
@@ -199,13 +201,31 @@ final class StatementVersions {
     for (TableAccess access : writeset.tables()) {
       long version = Math.max(writeset.snapshotVersion(), access.stableSinceVersion());
       accesses.add(
-          copyWithVersion(
-              access, Math.min(version, lockVersions.getOrDefault(access.table(), version))));
+          access.withStableSinceVersion(
+              Math.min(version, lockVersions.getOrDefault(access.table(), version))));
     }
     return writeset
         .withTables(accesses)
         .withSnapshotVersion(
             Math.min(writeset.snapshotVersion(), Collections.min(lockVersions.values())));
+  }
+
+  /** No holder of a lock has the marker's key, so the holder filter could not raise its version. */
+  private static Writeset removeLockMarkers(Writeset writeset) {
+    return writeset.withTables(
+        writeset.tables().stream()
+            .map(
+                access ->
+                    new TableAccess(
+                        access.table(),
+                        access.mode(),
+                        access.stableSinceVersion(),
+                        access.exclusiveKeys(),
+                        Arrays.stream(access.sharedKeys())
+                            .filter(key -> key != LockMarker.getKey(access.table()))
+                            .toArray(),
+                        access.scopes()))
+            .toList());
   }
 
   private Writeset assignVersions(Writeset writeset) {
@@ -232,16 +252,6 @@ final class StatementVersions {
     }
     return version == FirstUseVersions.UNUSED || version <= access.stableSinceVersion()
         ? access
-        : copyWithVersion(access, version);
-  }
-
-  private static TableAccess copyWithVersion(TableAccess access, long version) {
-    return new TableAccess(
-        access.table(),
-        access.mode(),
-        version,
-        access.exclusiveKeys(),
-        access.sharedKeys(),
-        access.scopes());
+        : access.withStableSinceVersion(version);
   }
 }

@@ -13,6 +13,7 @@ import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.engine.postgres.session.SessionVariables;
 import io.lazyrep.sql.ColumnAddition;
 import io.lazyrep.sql.StatementKind;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Tracks what the statements of one transaction can have done to its tables and its session. */
@@ -36,6 +37,8 @@ final class TransactionEffects {
   private @Nullable SettingTracker settingTracker;
   private boolean isParsingAltered;
   private boolean sharesPlans;
+  private boolean inspectsWal = true;
+  private boolean hasUnreportedLocks;
 
   /** Whether its table locks may no longer show every table that it has queried. */
   private boolean mayHaveReleasedLocks;
@@ -83,7 +86,7 @@ final class TransactionEffects {
       backend.columnAdditionNanos = services.getScheduler().getNanoTime();
     }
     // At READ COMMITTED, a row that fails its recheck stays locked and is not returned.
-    boolean hasUnreportedLocks =
+    boolean mayLockUnreportedRows =
         facts.mayLockRows()
             && (clause == null
                 || !clause.isLock()
@@ -95,12 +98,13 @@ final class TransactionEffects {
     capture.onStatement(
         executedText, !facts.isOpaque(), mayHaveReleasedLocks ? 0 : services.getAppliedVersion());
     // SET and LOCK lock no row, and a query before them would take the snapshot.
-    if (hasUnreportedLocks
+    if (mayLockUnreportedRows
         && captureMode != null
         && profile.kind() != StatementKind.SET
         && profile.kind() != StatementKind.LOCK) {
-      capture.trackRowLocks(backend.connection);
-    } else if (start.isReadCommitted()
+      trackRowLocks();
+    } else if (inspectsWal
+        && start.isReadCommitted()
         && !facts.isOpaque()
         && (facts.mayLockRows() || facts.mayWriteRows())) {
       // A later search for pruned locks also needs the WAL record of every foreign key check.
@@ -110,6 +114,28 @@ final class TransactionEffects {
     if (facts.isOpaque() && profile.kind() != StatementKind.MAINTENANCE) {
       trackSessionEffects(profile, services.getSchemaFacts().routines());
     }
+  }
+
+  /** The writeset then has keys only for the row locks that statements have returned. */
+  void disableWalInspection() {
+    inspectsWal = false;
+  }
+
+  /** Must precede each request that can lock a row without writing or returning it. */
+  void trackRowLocks() {
+    hasUnreportedLocks = true;
+    if (inspectsWal) {
+      Objects.requireNonNull(capture).trackRowLocks(backend.connection);
+    }
+  }
+
+  boolean hasUnreportedLocks() {
+    return hasUnreportedLocks;
+  }
+
+  /** Whether the events table can have rows of the transaction. */
+  boolean mayHaveEvents() {
+    return captureMode == null || captureMode.usesTriggers();
   }
 
   /** The catalog lacks the temporary routines of a pinned session. */

@@ -93,7 +93,9 @@ final class TransactionFinisher {
       sessionProbe = effects.getSettingTracker().enqueueProbe();
     } else if (capture == null || !transaction.isAtHome()) {
       writer.writeCommand("ROLLBACK", operationCount);
+      return;
     }
+    transaction.getProtocol().endFinish();
   }
 
   /** Continues after that segment has succeeded. */
@@ -242,8 +244,13 @@ final class TransactionFinisher {
 
   private CompletableFuture<@Nullable Writeset> buildWriteset(
       CapturedChanges changes, CapturedChanges.VersionAssigner assigner) {
+    LockProtocol protocol = transaction.getProtocol();
+    changes.setPartWrapper(protocol::wrapPart);
     CompletableFuture<@Nullable Writeset> build =
-        writer.getTracker().buildWriteset(changes, snapshotVersion.getAsLong(), assigner);
+        writer
+            .getTracker()
+            .buildWriteset(changes, snapshotVersion.getAsLong(), assigner)
+            .<@Nullable Writeset>thenCompose(protocol::finishWriteset);
     // The next holder of the table lock would block it again, and conflicts with this transaction.
     return wasBlockedByOwnLock ? services.abortKeyBlockers(build) : build;
   }
@@ -298,7 +305,8 @@ final class TransactionFinisher {
     transaction.changeState(TransactionState.COMMITTING);
     backend.settings = null;
     backend.isRetired = true;
-    CompletableFuture<Void> committed = action.apply(backend.connection);
+    CompletableFuture<Void> committed =
+        transaction.getProtocol().watchCommit(action.apply(backend.connection));
     CompletableFuture<Void> signalsEnded = new CompletableFuture<>();
     isCommitRunning = true;
     committed.whenComplete(

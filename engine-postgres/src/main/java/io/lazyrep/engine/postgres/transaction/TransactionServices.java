@@ -22,6 +22,7 @@ import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.engine.postgres.session.RoleDefaults;
 import io.lazyrep.engine.postgres.session.UserTypes;
 import io.lazyrep.replica.engine.EngineContext;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +65,7 @@ public final class TransactionServices {
 
   private final DefinitionChanges definitionChanges = new DefinitionChanges();
   private final UserTypes userTypes = new UserTypes();
+  private final Set<LeasedLocks> leaseUsers = new LinkedHashSet<>();
   private SchemaFacts schemaFacts;
   private RoleDefaults roleDefaults = RoleDefaults.NONE;
   private @Nullable ReloadMonitor reloadMonitor;
@@ -208,5 +210,10 @@ public final class TransactionServices {
 
   public BlockerResolver getBlockerResolver() {
     return blockerResolver;
+  }
+
+  /** The open transactions under the lease, which add and remove themselves. */
+  Set<LeasedLocks> getLeaseUsers() {
+    return leaseUsers;
   }
 }

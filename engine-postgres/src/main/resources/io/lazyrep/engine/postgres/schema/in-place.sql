@@ -107,3 +107,19 @@ BEGIN
         EXCEPT SELECT relation_id::bigint FROM lazyrep_internal.own_locks
             WHERE NOT may_lock_rows AND NOT may_write_rows;
 END $$;
+
+-- The locks of this transaction outside the system catalogs.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_own_locks()
+RETURNS TABLE (relation_id bigint, lock_mode text)
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN QUERY SELECT relation::bigint, mode FROM pg_lock_status()
+    WHERE pid = lazyrep_pg_backend_pid() AND locktype = 'relation' AND relation >= 16384;
+END $$;
+
+-- The last version that the snapshot of this transaction contains.
+CREATE OR REPLACE FUNCTION lazyrep_internal.read_snapshot_version() RETURNS bigint
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+BEGIN
+    RETURN coalesce((SELECT max(version) FROM lazyrep_internal.applied_positions), 0);
+END $$;

@@ -3,6 +3,7 @@ package io.lazyrep.engine.postgres.execution;
 import static io.lazyrep.engine.postgres.execution.TestReplica.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.core.lease.LockMarker;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
@@ -179,6 +180,7 @@ class HeldLockKeyTest extends SharedReplica {
     TestSession.Transaction transaction = session.begin();
     transaction.query("SELECT FROM parents WHERE id = %d FOR %s".formatted(id, mode));
     List<Long> keys = listKeys(transaction.finishWithoutCommit(), true);
+    keys.remove((Long) LockMarker.getKey("public.parents"));
     assertThat(keys).hasSize(1);
     return keys.get(0);
   }

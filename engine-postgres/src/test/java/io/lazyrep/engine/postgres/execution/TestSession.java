@@ -14,6 +14,7 @@ import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.replica.engine.EngineTransaction;
+import io.lazyrep.replica.engine.HomeContext;
 import io.lazyrep.replica.engine.TransactionListener;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -29,6 +30,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -122,6 +124,10 @@ final class TestSession {
       replica.reactor.execute(() -> action.accept(transaction));
     }
 
+    <T> T await(Function<EngineTransaction, CompletableFuture<T>> action) {
+      return replica.await(() -> action.apply(transaction));
+    }
+
     Transaction send(List<Operation> operations, boolean finish) {
       call(target -> target.run(operations, finish));
       return this;
@@ -186,7 +192,7 @@ final class TestSession {
       return ((Outcome.Finished) send(List.of(), true).takeResult().getOutcome()).writeset();
     }
 
-    private Result takeResult() {
+    Result takeResult() {
       try {
         return Objects.requireNonNull(results.poll(30, TimeUnit.SECONDS), "the run has not ended");
       } catch (InterruptedException exception) {
@@ -236,6 +242,13 @@ final class TestSession {
   /** Begins a transaction at READ COMMITTED that commits in place. */
   Transaction beginAtHome() {
     return new Transaction(true, true, true);
+  }
+
+  /** Begins a transaction under the lease of {@code home}. */
+  Transaction beginLeased(boolean isReadCommitted, HomeContext home) {
+    Transaction transaction = new Transaction(true, isReadCommitted, true);
+    transaction.call(target -> target.enterLease(home));
+    return transaction;
   }
 
   /** Starts {@code statements} as one implicit transaction. */

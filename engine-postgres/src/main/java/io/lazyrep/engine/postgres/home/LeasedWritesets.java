@@ -1,0 +1,109 @@
+package io.lazyrep.engine.postgres.home;
+
+import io.lazyrep.core.lease.LockMarker;
+import io.lazyrep.core.lease.TableSet;
+import io.lazyrep.core.runtime.InjectedFault;
+import io.lazyrep.core.writeset.ChangeGroup;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.writeset.Writeset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * Adapts writesets to the lease. The certifier checks nothing of a table whose conflicts native
+ * locks have decided. But a schema change can invalidate the writers of a table that it has not
+ * locked, as by renaming its schema. So it takes the table's <em>invalidation name</em>, which each
+ * writer at READ COMMITTED references.
+ */
+public final class LeasedWritesets {
+  private static final String INVALIDATION_PREFIX = "lazyrep_internal.invalidation of ";
+  private static final long[] NO_KEYS = {};
+
+  /** The version of an access whose keys are recorded without a check. */
+  private static final long UNCHECKED = Long.MAX_VALUE;
+
+  private LeasedWritesets() {}
+
+  /** Whether {@code writeset} has an effect other than its locks. */
+  public static boolean hasEffect(Writeset writeset) {
+    return writeset.changes().length > 0 || !writeset.notifications().isEmpty();
+  }
+
+  /** Makes a schema change abort the older writers of the tables that it takes exclusively. */
+  public static Writeset addInvalidations(Writeset writeset) {
+    if (!writeset.changesSchema()) {
+      return writeset;
+    }
+    List<TableAccess> accesses = new ArrayList<>(writeset.tables());
+    for (TableAccess access : writeset.tables()) {
+      if (access.mode() == TableAccess.Mode.EXCLUSIVE) {
+        accesses.add(
+            new TableAccess(
+                INVALIDATION_PREFIX + access.table(),
+                TableAccess.Mode.EXCLUSIVE,
+                UNCHECKED,
+                NO_KEYS,
+                NO_KEYS));
+      }
+    }
+    return writeset.withTables(accesses);
+  }
+
+  /**
+   * Makes {@code writeset} conflict with the schema changes of {@code lockedTables}.
+   *
+   * @param firstUseVersions the version before the transaction's first use of each table
+   */
+  public static Writeset addDefinitionChecks(
+      Writeset writeset, TableSet lockedTables, ToLongFunction<String> firstUseVersions) {
+    TableSet groupTables = listGroupTables(writeset);
+    List<TableAccess> accesses = new ArrayList<>();
+    for (TableAccess access : writeset.tables()) {
+      String table = access.table();
+      if (!lockedTables.contains(table) || access.mode() == TableAccess.Mode.EXCLUSIVE) {
+        accesses.add(access);
+      } else if (groupTables.contains(table)) {
+        // Only under the table's own name does the group exempt it from the index's commit.
+        accesses.add(access.withStableSinceVersion(UNCHECKED));
+        accesses.add(createReference(table, firstUseVersions.applyAsLong(table)));
+      } else {
+        accesses.add(access);
+        accesses.add(
+            createReference(INVALIDATION_PREFIX + table, firstUseVersions.applyAsLong(table)));
+      }
+    }
+    return writeset.withTables(accesses);
+  }
+
+  /** Lists the tables for which {@code writeset} is a member of a {@link ChangeGroup}. */
+  public static TableSet listGroupTables(Writeset writeset) {
+    return TableSet.copyOf(
+        writeset.tables().stream()
+            .filter(ChangeGroup::isGroupAccess)
+            .map(ChangeGroup::getTable)
+            .toList());
+  }
+
+  /** Records the {@link LockMarker} of each of {@code tables}. */
+  public static Writeset addLockMarkers(Writeset writeset, TableSet tables) {
+    if (tables.isEmpty() || InjectedFault.SKIP_LOCK_MARKER.isEnabled()) {
+      return writeset;
+    }
+    List<TableAccess> accesses = new ArrayList<>(writeset.tables());
+    for (String table : tables.names()) {
+      accesses.add(
+          new TableAccess(
+              table,
+              TableAccess.Mode.REFERENCE,
+              UNCHECKED,
+              new long[] {LockMarker.getKey(table)},
+              NO_KEYS));
+    }
+    return writeset.withTables(accesses);
+  }
+
+  public static TableAccess createReference(String name, long version) {
+    return new TableAccess(name, TableAccess.Mode.REFERENCE, version, NO_KEYS, NO_KEYS);
+  }
+}

@@ -1,0 +1,310 @@
+package io.lazyrep.engine.postgres.transaction;
+
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.lease.TableSet;
+import io.lazyrep.core.writeset.ReadLocks;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.analysis.CodeIndex;
+import io.lazyrep.engine.postgres.analysis.SessionEffects;
+import io.lazyrep.engine.postgres.analysis.StatementFacts;
+import io.lazyrep.engine.postgres.analysis.StatementProfile;
+import io.lazyrep.engine.postgres.capture.CallEffects;
+import io.lazyrep.engine.postgres.capture.CapturedChanges;
+import io.lazyrep.engine.postgres.capture.TransactionCapture;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.ExecutionErrors;
+import io.lazyrep.engine.postgres.home.HeldLocks;
+import io.lazyrep.engine.postgres.home.LeasedWritesets;
+import io.lazyrep.engine.postgres.home.ReadLockHistory;
+import io.lazyrep.replica.engine.HomeContext;
+import io.lazyrep.sql.StatementKind;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks a transaction at READ COMMITTED under the lease. Native locks decide its conflicts, so it
+ * needs only the tables of its statements, and neither their locked rows nor versions of keys.
+ */
+final class FootprintTracker implements StatementTracker {
+  private static final String HAS_NO_WRITES =
+      "SELECT pg_catalog.lazyrep_pg_current_xact_id_if_assigned() IS NULL";
+
+  private final TransactionServices services;
+  private final TransactionStart start;
+  private final HomeContext home;
+  private final BackendConnection connection;
+  private final Supplier<TransactionEffects> effects;
+  private final boolean startsBesidePendingIndex;
+
+  /** The tables of its analyzed statements, except plain reads. */
+  private final Set<String> knownTables = new HashSet<>();
+
+  /** Those of them that a locking clause can have reached. */
+  private final Set<String> lockClauseTables = new HashSet<>(0);
+
+  /** The portals that can still lock rows. */
+  private final Set<String> openPortals = new HashSet<>(0);
+
+  /** The portals that the current run has bound. */
+  private final Set<String> runPortals = new HashSet<>(2);
+
+  private FirstUseVersions useVersions = new FirstUseVersions();
+
+  /** The minimum of {@link #useVersions}. */
+  private long firstVersion = FirstUseVersions.UNUSED;
+
+  /** {@link TableSet#ALL} if the current run has a statement with unknown tables. */
+  private TableSet runTables = TableSet.NONE;
+
+  private boolean mayRunReleaseLocks;
+  private boolean hasOpaqueStatement;
+  private boolean mayHaveOpenedCursor;
+  private boolean hasLockedDetachedTables;
+
+  /** The locks at the end of the transaction, if it has a statement with unknown tables. */
+  private HeldLocks finalLocks = HeldLocks.NONE;
+
+  FootprintTracker(
+      TransactionServices services,
+      TransactionStart start,
+      HomeContext home,
+      BackendConnection connection,
+      Supplier<TransactionEffects> effects) {
+    this.services = services;
+    this.start = start;
+    this.home = home;
+    this.connection = connection;
+    this.effects = effects;
+    startsBesidePendingIndex = services.getDatabase().hasPendingIndexes();
+  }
+
+  @Override
+  public boolean reliesOnNativeLocks() {
+    return true;
+  }
+
+  @Override
+  public void beginRun() {
+    runTables = TableSet.NONE;
+    runPortals.clear();
+    mayRunReleaseLocks = start.isPinned();
+    if (services.getDatabase().getSchemaVersion() > firstVersion) {
+      skipSchemaChangesUnlessWriter();
+    }
+  }
+
+  /**
+   * A transaction that has changed nothing depends on no earlier schema. So a migration that has
+   * waited for an advisory lock does not conflict with its predecessor.
+   */
+  private void skipSchemaChangesUnlessWriter() {
+    TransactionCapture capture = effects.get().getCapture();
+    if (capture == null
+        || startsBesidePendingIndex
+        || connection.getTransactionStatus() != 'T'
+        || !capture.getCallEffects().listAccesses(Set.of(), firstVersion, false).isEmpty()) {
+      return;
+    }
+    long version = services.getAppliedVersion();
+    connection
+        .enqueue(HAS_NO_WRITES)
+        .thenAccept(
+            result -> {
+              if (result.getOnlyRow().getBoolean(0)) {
+                firstVersion = version;
+                useVersions = new FirstUseVersions();
+                useVersions.addTables(null, version);
+              }
+            });
+  }
+
+  @Override
+  public void addStatement(
+      StatementProfile profile,
+      StatementFacts facts,
+      CodeIndex.@Nullable Reach reach,
+      boolean isAnalyzable) {
+    if (profile.kind() == StatementKind.SET) {
+      return;
+    } else if (profile.kind() == StatementKind.ROLLBACK_TO) {
+      mayRunReleaseLocks = true;
+      hasLockedDetachedTables = false;
+    }
+    List<String> tables = facts.analysis().tables();
+    runTables = runTables.union(tables == null ? TableSet.ALL : TableSet.copyOf(tables));
+    if (facts.isPlainRead()) {
+      return;
+    }
+    long version = services.getAppliedVersion();
+    firstVersion = Math.min(firstVersion, version);
+    useVersions.addTables(tables, version);
+    if (tables != null) {
+      knownTables.addAll(tables);
+      lockClauseTables.addAll(facts.mayLockRows() ? facts.queriedTables() : List.of());
+      return;
+    }
+    hasOpaqueStatement = true;
+    SessionEffects routines = services.getSchemaFacts().routines().effects();
+    boolean canRunCode = profile.canRunCode();
+    mayRunReleaseLocks |=
+        profile.effects().mayReleaseLocks()
+            || (canRunCode && (routines.mayReleaseLocks() || routines.mayRunInWorker()));
+    mayHaveOpenedCursor |=
+        profile.effects().mayOpenCursor()
+            || (canRunCode && (start.isPinned() || routines.mayOpenCursor()));
+  }
+
+  /** A holder of an exclusive lock then either precedes this call, or waits for the commit. */
+  @Override
+  public void lockDetachedTables(TransactionCapture capture) {
+    if (!hasLockedDetachedTables) {
+      hasLockedDetachedTables = true;
+      for (String table : start.readVersions().keySet()) {
+        services.getDatabase().getCatalog().listTreeMembers(table).stream()
+            .filter(member -> member.toString().equals(table))
+            .forEach(member -> capture.enqueueReadLock(connection, member));
+      }
+    }
+  }
+
+  @Override
+  public void addPortal(String portal, StatementProfile profile, StatementFacts facts) {
+    runPortals.add(portal);
+    if (facts.isPlainRead()) {
+      openPortals.remove(portal);
+    } else {
+      openPortals.add(portal);
+    }
+  }
+
+  @Override
+  public void addExecution(String portal, int maxRows) {
+    if (!runPortals.contains(portal) && mayHaveLockingCursor()) {
+      // It continues a statement of an earlier run.
+      runTables = TableSet.ALL;
+    }
+    if (maxRows <= 0) {
+      openPortals.remove(portal);
+    }
+  }
+
+  @Override
+  public void removePortal(String portal) {
+    openPortals.remove(portal);
+  }
+
+  /** Must follow the deferred triggers of the last run. */
+  void enqueueFinalLocks() {
+    if (hasOpaqueStatement) {
+      runTables = TableSet.ALL;
+      HeldLocks.enqueueQuery(connection, services.getDatabase()::getCatalog)
+          .thenAccept(locks -> finalLocks = locks);
+    }
+  }
+
+  HeldLocks getFinalLocks() {
+    return finalLocks;
+  }
+
+  TableSet getRunTables() {
+    return runTables;
+  }
+
+  /** Whether the backend's locks can lack a table that the current run has used. */
+  boolean mayRunReleaseLocks() {
+    return mayRunReleaseLocks;
+  }
+
+  /** Whether a later run can lock rows under an earlier snapshot. */
+  boolean mayHaveLockingCursor() {
+    return mayHaveOpenedCursor || !openPortals.isEmpty();
+  }
+
+  @Override
+  public CompletableFuture<@Nullable Writeset> buildWriteset(
+      CapturedChanges changes, long snapshotVersion, CapturedChanges.VersionAssigner assigner) {
+    return changes.buildWriteset(
+        Math.min(firstVersion, services.getAppliedVersion()),
+        writeset ->
+            assigner.assignVersions(
+                changes.isLarge() || LeasedWritesets.hasEffect(writeset)
+                    ? completeAccesses(writeset)
+                    : writeset));
+  }
+
+  private Writeset completeAccesses(Writeset writeset) {
+    long appliedVersion = services.getAppliedVersion();
+    List<TableAccess> accesses = new ArrayList<>();
+    for (TableAccess access : writeset.tables()) {
+      // Each lock function has returned only after the previous holders were applied.
+      accesses.add(
+          access.table().equals(CallEffects.ADVISORY_LOCK_TABLE)
+              ? access.withStableSinceVersion(appliedVersion)
+              : access);
+    }
+    checkDetachedReads(appliedVersion);
+    Writeset checked =
+        LeasedWritesets.addDefinitionChecks(
+            writeset.withTables(accesses),
+            listNativeTables(),
+            table -> Math.min(useVersions.getVersion(table), appliedVersion));
+    return effects.get().hasUnreportedLocks()
+        ? LeasedWritesets.addLockMarkers(
+            checked,
+            TableSet.copyOf(lockClauseTables)
+                .union(finalLocks.rowLocked())
+                .filter(home.getLeasedTables()::contains))
+        : checked;
+  }
+
+  /** Throws if a table was locked exclusively after a read that preceded this attempt. */
+  private void checkDetachedReads(long appliedVersion) {
+    ReadLockHistory history = services.getInPlaceCommitter().getReadLockHistory();
+    start
+        .readVersions()
+        .forEach(
+            (table, version) -> {
+              if (history.getHolderVersion(table, appliedVersion) > version) {
+                throw new SqlErrorException(ExecutionErrors.createRowConflict(table));
+              }
+            });
+  }
+
+  /** Lists the leased tables in which it holds a native lock for all that it has done. */
+  private TableSet listNativeTables() {
+    return TableSet.copyOf(knownTables)
+        .union(finalLocks.accessed())
+        .union(finalLocks.partitions())
+        .filter(home.getLeasedTables()::contains);
+  }
+
+  /** Implements {@code EngineTransaction.listLockedTables}. */
+  TableSet listLockedTables(Writeset writeset) {
+    TableSet nativeTables = listNativeTables();
+    Set<String> names = new HashSet<>();
+    Set<String> certifiedNames = new HashSet<>(LeasedWritesets.listGroupTables(writeset).names());
+    for (TableAccess access : writeset.tables()) {
+      String table =
+          Objects.requireNonNullElse(ReadLocks.findTable(access.table()), access.table());
+      if (!nativeTables.contains(table)) {
+        continue;
+      }
+      names.add(access.table());
+      if (writeset.changesSchema()
+          && access.mode() == TableAccess.Mode.EXCLUSIVE
+          && !finalLocks.writeProtected().contains(table)) {
+        certifiedNames.add(access.table());
+      }
+    }
+    names.removeAll(certifiedNames);
+    return TableSet.copyOf(names);
+  }
+}

@@ -1,0 +1,439 @@
+package io.lazyrep.engine.postgres.transaction;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.lease.TableSet;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.capture.CapturedChanges;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.ExecutionErrors;
+import io.lazyrep.engine.postgres.home.HeldLocks;
+import io.lazyrep.engine.postgres.home.InPlaceCommitter;
+import io.lazyrep.engine.postgres.home.LeasedWritesets;
+import io.lazyrep.engine.postgres.home.PendingCommit;
+import io.lazyrep.engine.postgres.pool.AnalysisContext;
+import io.lazyrep.engine.postgres.pool.PooledBackend;
+import io.lazyrep.replica.engine.HomeContext;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The protocol of a transaction under the lease. No other replica commits in its leased tables, so
+ * its native locks hold for the cluster. They last until it has committed in place, or else until a
+ * {@link TableClosure} has taken their place. See journal/lease-in-the-engine.md.
+ */
+final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
+  /** A phase changes only to a later one. */
+  private enum Phase {
+    OPEN,
+    /** It has returned a writeset, and has its locks. */
+    FINISHED,
+    /** The agent relies on its locks, so only the agent or the loss of its backend aborts it. */
+    SUBMITTED,
+    CERTIFIED,
+    /** It is certified, blocks the apply of an earlier version, and closes its tables. */
+    CLOSING,
+    /** It has committed, has closed its tables, or was aborted by the agent. */
+    RELEASED
+  }
+
+  private final PostgresTransaction transaction;
+  private final TransactionServices services;
+  private final TransactionStart start;
+  private final HomeContext home;
+  private final InPlaceCommitter committer;
+  private Phase phase = Phase.OPEN;
+
+  /** Present at READ COMMITTED, from the start of the first run. */
+  private @Nullable FootprintTracker tracker;
+
+  /** The tables whose holders have rolled back during the current run, ahead of their apply. */
+  private TableSet closedTables = TableSet.NONE;
+
+  /** Whether {@link #withholdResult} has read the locks after the current run. */
+  private boolean hasVerifiedLocks;
+
+  /** A read-only transaction cannot store its position, and so cannot commit in place. */
+  private boolean isReadOnly;
+
+  private TableSet lockedTables = TableSet.NONE;
+  private @Nullable PendingCommit offer;
+
+  /** Present once the backend has been told to commit. */
+  private @Nullable CompletableFuture<Void> commit;
+
+  LeasedLocks(
+      PostgresTransaction transaction,
+      TransactionServices services,
+      TransactionStart start,
+      HomeContext home) {
+    this.transaction = transaction;
+    this.services = services;
+    this.start = start;
+    this.home = home;
+    committer = services.getInPlaceCommitter();
+    isReadOnly = start.isReadOnly();
+    services.getLeaseUsers().add(this);
+  }
+
+  /** Returns the protocol of {@code successor}, which repeats the run without passing the gate. */
+  LeasedLocks createSuccessor(PostgresTransaction successor) {
+    close();
+    LeasedLocks next = new LeasedLocks(successor, services, start, home);
+    next.closedTables = closedTables;
+    return next;
+  }
+
+  @Override
+  public void onSuspended() {
+    services.getLeaseUsers().add(this);
+  }
+
+  @Override
+  public boolean isAtHome() {
+    return true;
+  }
+
+  @Override
+  public StatementTracker createTracker(AnalysisContext context, PooledBackend backend) {
+    tracker =
+        new FootprintTracker(
+            services, start, home, backend.connection, () -> transaction.getWriter().getEffects());
+    return tracker;
+  }
+
+  @Override
+  public void beginRun() {
+    hasVerifiedLocks = false;
+  }
+
+  @Override
+  public void endFinish() {
+    TransactionEffects effects = transaction.getWriter().getEffects();
+    if (effects.hasSessionEffects()) {
+      getConnection()
+          .enqueue("SHOW transaction_read_only")
+          .thenAccept(result -> isReadOnly = result.getOnlyRow().getString(0).equals("on"));
+    }
+    if (tracker != null) {
+      tracker.enqueueFinalLocks();
+    }
+  }
+
+  /** Whether it is at READ COMMITTED, and has a request in progress that can use {@code tables}. */
+  boolean mayRunOn(TableSet tables) {
+    TransactionState state = transaction.getState();
+    if (!start.isReadCommitted() || tables.isEmpty()) {
+      return false;
+    }
+    return state == TransactionState.ACQUIRING
+        || ((state == TransactionState.RUNNING
+                || transaction.isSuspended()
+                || transaction.isCopying())
+            && (transaction.getWriter().isPaused() || getRunTables().overlaps(tables)));
+  }
+
+  boolean mayHaveLockingCursor() {
+    return phase == Phase.OPEN
+        && tracker != null
+        && tracker.mayHaveLockingCursor()
+        && transaction.hasBackend()
+        && !transaction.getRun().finishes();
+  }
+
+  void addClosedTables(TableSet tables) {
+    closedTables = closedTables.union(tables);
+  }
+
+  private TableSet getRunTables() {
+    return tracker == null ? TableSet.NONE : tracker.getRunTables();
+  }
+
+  @Override
+  public boolean acceptsOutput() {
+    if (getRunTables().overlaps(closedTables)) {
+      transaction.abortWith(ExecutionErrors.BLOCKED_APPLIER);
+    }
+    return !transaction.hasEnded();
+  }
+
+  @Override
+  public boolean withholdResult(Runnable recheck) {
+    if (tracker == null || hasVerifiedLocks) {
+      return false;
+    }
+    TableSet runTables = tracker.getRunTables();
+    boolean mayUseClosedTable = runTables.overlaps(closedTables);
+    boolean hasLockList =
+        runTables.isAll()
+            && transaction.getExecutor().getError() == null
+            && getConnection().getTransactionStatus() == 'T';
+    if (mayUseClosedTable && (!hasLockList || tracker.mayRunReleaseLocks())) {
+      transaction.abortWith(
+          transaction.isCancelRequested()
+              ? ExecutionErrors.CANCELED
+              : ExecutionErrors.BLOCKED_APPLIER);
+      return true;
+    } else if (!hasLockList || (!mayUseClosedTable && home.getLeasedTables().isAll())) {
+      closedTables = TableSet.NONE;
+      return false;
+    }
+    transaction.continueAfter(readLocks(tracker), locks -> verifyLocks(locks, recheck));
+    return true;
+  }
+
+  private CompletableFuture<HeldLocks> readLocks(FootprintTracker footprint) {
+    if (transaction.getRun().finishes()) {
+      return CompletableFuture.completedFuture(footprint.getFinalLocks());
+    }
+    CompletableFuture<HeldLocks> locks =
+        HeldLocks.enqueueQuery(getConnection(), services.getDatabase()::getCatalog);
+    return getConnection().sync().thenCompose(replied -> locks);
+  }
+
+  private void verifyLocks(HeldLocks locks, Runnable recheck) {
+    if (locks.accessed().overlaps(closedTables)) {
+      transaction.abortWith(ExecutionErrors.BLOCKED_APPLIER);
+    } else if (!home.getLeasedTables().containsAll(locks.modified())) {
+      transaction.endWith(new Outcome.LeaseRefused(Outcome.LeaseRefused.Reason.FOOTPRINT_MISS));
+    } else {
+      hasVerifiedLocks = true;
+      closedTables = TableSet.NONE;
+      recheck.run();
+    }
+  }
+
+  @Override
+  public CapturedChanges.VersionAssigner createVersionAssigner() {
+    return CapturedChanges.VersionAssigner.NONE;
+  }
+
+  @Override
+  public Command wrapPart(Command.AddPart part) {
+    return home.wrap(part, findLockedTables(part.writeset()));
+  }
+
+  @Override
+  public CompletableFuture<@Nullable Writeset> finishWriteset(@Nullable Writeset writeset) {
+    // At READ COMMITTED, locks that have guarded no write leave nothing to certify.
+    if (writeset != null && (!start.isReadCommitted() || LeasedWritesets.hasEffect(writeset))) {
+      lockedTables = findLockedTables(writeset);
+      return CompletableFuture.completedFuture(LeasedWritesets.addInvalidations(writeset));
+    }
+    // No submission will tell the client that it has lost its locks.
+    return confirmLocks().<@Nullable Writeset>thenApply(confirmed -> null);
+  }
+
+  private TableSet findLockedTables(Writeset writeset) {
+    return tracker == null ? TableSet.NONE : tracker.listLockedTables(writeset);
+  }
+
+  @Override
+  public TableSet listLockedTables() {
+    return lockedTables;
+  }
+
+  @Override
+  public boolean canCommitInPlace(CapturedChanges changes) {
+    return !changes.changesSchema() && (!isReadOnly || changes.isEmpty());
+  }
+
+  @Override
+  public CapturedChanges.VersionAssigner beginBuildWithLocks(
+      CapturedChanges changes, CapturedChanges.VersionAssigner assigner) {
+    if (changes.isLarge()) {
+      committer.prepareEarly(this);
+    }
+    return assigner;
+  }
+
+  @Override
+  public Writeset offerWriteset(CapturedChanges changes, Writeset writeset) {
+    boolean hasOnlyRows = changes.canCommitInPlace();
+    // DDL that replicas skip can leave the session's temporary schema in the backend.
+    transaction.getBackend().isRetired |= !hasOnlyRows;
+    offer = committer.add(this, writeset, changes.listSequenceBounds(), !hasOnlyRows);
+    return offer.getWriteset();
+  }
+
+  @Override
+  public void releaseLocksEarly(CapturedChanges changes, Runnable rollback) {
+    new TableClosure(
+            transaction,
+            services,
+            () -> {
+              advancePhase(Phase.RELEASED);
+              rollback.run();
+            })
+        .closeTables(home);
+  }
+
+  @Override
+  public boolean awaitsCommit(Outcome outcome) {
+    if (!(outcome instanceof Outcome.Finished finished) || finished.writeset() == null) {
+      return false;
+    }
+    advancePhase(Phase.FINISHED);
+    if (offer != null) {
+      // It precedes the agent's confirmation, so its failure aborts only this transaction.
+      committer.prepare(offer);
+    }
+    return true;
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmLocks() {
+    if (phase == Phase.RELEASED) {
+      return CompletableFuture.completedFuture(null);
+    } else if (commit != null) {
+      return commit;
+    } else if (transaction.hasEnded()) {
+      return CompletableFuture.failedFuture(new SqlErrorException(ExecutionErrors.ENGINE_FAILED));
+    } else if (!transaction.hasBackend() || transaction.isCopying()) {
+      // A backend that copies ignores Sync.
+      return CompletableFuture.completedFuture(null);
+    }
+    if (phase == Phase.FINISHED) {
+      advancePhase(Phase.SUBMITTED);
+    }
+    BackendConnection connection = getConnection();
+    connection.setReadingPaused(false);
+    return connection
+        .sync()
+        .thenRun(
+            () -> {
+              // After an error, an open transaction keeps the locks from before its savepoint.
+              byte status = connection.getTransactionStatus();
+              if (status != 'T' && (status != 'E' || phase != Phase.OPEN)) {
+                throw new SqlErrorException(ExecutionErrors.ENGINE_FAILED);
+              }
+            });
+  }
+
+  @Override
+  public void prepareCommit() {
+    advancePhase(Phase.SUBMITTED);
+    if (transaction.hasEnded()) {
+      reportLocksIfLost();
+    }
+  }
+
+  @Override
+  public void onCertified(long version) {
+    if (phase != Phase.OPEN) {
+      advancePhase(Phase.CERTIFIED);
+    }
+    if (!transaction.hasBackend()) {
+      // The applier has its writeset.
+      transaction.end();
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> watchCommit(CompletableFuture<Void> result) {
+    commit =
+        result.whenComplete(
+            (committed, failure) -> {
+              if (failure == null) {
+                advancePhase(Phase.RELEASED);
+              }
+              reportLocksIfLost();
+            });
+    return commit;
+  }
+
+  @Override
+  public boolean isCommitPending() {
+    return phase.compareTo(Phase.SUBMITTED) >= 0 && phase != Phase.RELEASED;
+  }
+
+  /** The callers that need its locks ask again, so it first awaits its verdict. */
+  @Override
+  public boolean deferAbort(SqlError error) {
+    if (!isCommitPending() || !getConnection().isOpen()) {
+      return false;
+    }
+    if (phase == Phase.CERTIFIED) {
+      advancePhase(Phase.CLOSING);
+      new TableClosure(
+              transaction,
+              services,
+              () -> {
+                if (commit == null) {
+                  advancePhase(Phase.RELEASED);
+                  transaction.abortWith(error);
+                }
+              })
+          .closeTables(home);
+    }
+    return true;
+  }
+
+  @Override
+  public void onAgentAbort() {
+    advancePhase(Phase.RELEASED);
+  }
+
+  @Override
+  public boolean isPrepared() {
+    return phase != Phase.OPEN;
+  }
+
+  @Override
+  public void close() {
+    services.getLeaseUsers().remove(this);
+    if (offer != null) {
+      committer.remove(offer);
+    }
+    reportLocksIfLost();
+  }
+
+  private void reportLocksIfLost() {
+    if (isCommitPending()) {
+      home.reportLostLocks();
+    }
+  }
+
+  private void advancePhase(Phase next) {
+    phase = Collections.max(List.of(phase, next));
+  }
+
+  PostgresTransaction getTransaction() {
+    return transaction;
+  }
+
+  @Override
+  public BackendConnection getConnection() {
+    return transaction.getBackend().connection;
+  }
+
+  @Override
+  public void beginPreparation() {
+    getConnection().setReadingPaused(false);
+  }
+
+  @Override
+  public boolean hasEvents() {
+    return transaction.getWriter().getEffects().mayHaveEvents();
+  }
+
+  @Override
+  public boolean hasVerdictTimeout() {
+    return false;
+  }
+
+  @Override
+  public void beginCommitInPlace() {
+    transaction.beginCommitInPlace();
+  }
+
+  @Override
+  public void endCommitInPlace() {
+    transaction.end();
+  }
+}

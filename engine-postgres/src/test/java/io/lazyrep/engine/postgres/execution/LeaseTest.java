@@ -1,0 +1,375 @@
+package io.lazyrep.engine.postgres.execution;
+
+import static io.lazyrep.engine.postgres.execution.TestReplica.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.lease.LockMarker;
+import io.lazyrep.core.lease.TableSet;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.replica.engine.EngineTransaction;
+import io.lazyrep.replica.engine.HomeContext;
+import io.micrometer.core.instrument.Counter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Transactions under the lease. Each test plays the agent. */
+class LeaseTest extends SharedReplica {
+  private static final String SEATS = "public.seats";
+  private static final String LIST_VALUES = "SELECT value FROM seats ORDER BY id";
+
+  /** One transaction, and what it has told its agent. */
+  private static final class Leased implements HomeContext {
+    final TestSession.Transaction transaction;
+    final TableSet leasedTables;
+    volatile TableSet closedTables = TableSet.NONE;
+    volatile boolean hasLostLocks;
+
+    Leased(boolean isReadCommitted, TableSet leasedTables) {
+      this.leasedTables = leasedTables;
+      transaction = replica.openSession().beginLeased(isReadCommitted, this);
+    }
+
+    /** Finishes it, and takes the steps of the agent up to the submission. */
+    Writeset submit() {
+      Writeset writeset = transaction.finishWithoutCommit();
+      transaction.await(EngineTransaction::confirmLocks);
+      transaction.call(EngineTransaction::prepareCommit);
+      return writeset;
+    }
+
+    void commit(Writeset writeset) {
+      replica.commit(
+          writeset, version -> transaction.call(target -> target.commitInPlace(version)));
+    }
+
+    void send(String... statements) {
+      transaction.send(TestSession.toQueries(statements), false);
+    }
+
+    List<String> listLockedTables() {
+      return transaction.await(
+          target -> CompletableFuture.completedFuture(target.listLockedTables().names()));
+    }
+
+    @Override
+    public long getEpoch() {
+      return 1;
+    }
+
+    @Override
+    public TableSet getLeasedTables() {
+      return leasedTables;
+    }
+
+    @Override
+    public void closeTables(TableSet tables) {
+      closedTables = tables;
+    }
+
+    @Override
+    public void reportLostLocks() {
+      hasLostLocks = true;
+    }
+  }
+
+  private final List<Leased> transactions = new ArrayList<>();
+  private BackendConnection superuser;
+
+  @BeforeEach
+  void createTables() throws IOException {
+    superuser = replica.connectSuperuser();
+    session.query("DROP SCHEMA public CASCADE", "CREATE SCHEMA public");
+    session.query(
+        "CREATE TABLE seats (id int PRIMARY KEY, value int)",
+        "CREATE TABLE orders (id int PRIMARY KEY)");
+    session.query("INSERT INTO seats SELECT id, 0 FROM generate_series(1, 2) id");
+  }
+
+  @AfterEach
+  void abortTransactions() {
+    transactions.forEach(leased -> leased.transaction.call(EngineTransaction::abort));
+    replica.reactor.execute(superuser::close);
+  }
+
+  @Test
+  void waiterContinuesAfterTheCommitInPlace() {
+    double commitCount = getCommitCount();
+    Leased holder = begin(increment(1));
+    Writeset first = holder.submit();
+    Leased waiter = startWaiter(true, increment(1) + " RETURNING value");
+
+    holder.commit(first);
+
+    assertThat(waiter.transaction.awaitResult().getRows()).containsExactly("2");
+    waiter.commit(waiter.submit());
+    assertThat(waiter.listLockedTables()).containsExactly(SEATS);
+    assertThat(session.query(LIST_VALUES)).containsExactly("2", "0");
+    assertThat(getCommitCount()).isEqualTo(commitCount + 2);
+    holder.transaction.await(EngineTransaction::confirmLocks);
+    assertThat(holder.hasLostLocks).isFalse();
+  }
+
+  @Test
+  void unreportedRowLockConflictsWithAnUnwrittenLockAtSnapshotIsolation() {
+    Leased writer =
+        begin(
+            "SELECT FROM (SELECT FROM seats WHERE id = 1 FOR UPDATE) locked",
+            "INSERT INTO orders VALUES (1)");
+    Writeset writeset = writer.submit();
+    writer.commit(writeset);
+    TestSession.Transaction locker = session.begin();
+    locker.query("SELECT FROM seats WHERE id = 2 FOR UPDATE");
+    Writeset lockOnly = locker.finishWithoutCommit();
+    TestSession.Transaction updater = session.begin();
+    updater.query("SELECT FROM seats WHERE id = 2 FOR UPDATE", increment(2));
+
+    long marker = LockMarker.getKey(SEATS);
+    assertThat(listKeys(writeset, TableAccess::exclusiveKeys)).containsExactly(marker);
+    assertThat(listKeys(lockOnly, TableAccess::sharedKeys)).containsExactly(marker);
+    assertThat(listKeys(updater.finishWithoutCommit(), TableAccess::sharedKeys)).isEmpty();
+  }
+
+  @Test
+  void locksWithoutWritesNeedNoWriteset() {
+    assertThat(
+            begin("SELECT FROM seats FOR UPDATE", "LOCK TABLE orders")
+                .transaction
+                .finishWithoutCommit())
+        .isNull();
+  }
+
+  @Test
+  void lostPendingBackendIsReportedBeforeTheApply() {
+    Leased holder = begin(increment(1));
+    Writeset writeset = holder.submit();
+
+    terminateSeatLockers();
+
+    assertThatThrownBy(() -> holder.transaction.await(EngineTransaction::confirmLocks))
+        .isInstanceOf(RuntimeException.class);
+    waitUntil(() -> holder.hasLostLocks);
+    holder.commit(writeset);
+    assertThat(session.query(LIST_VALUES)).containsExactly("1", "0");
+  }
+
+  @Test
+  void backendLostBeforeTheSubmissionAbortsOnlyItsTransaction() {
+    Leased holder = begin(increment(1));
+    holder.transaction.finishWithoutCommit();
+
+    terminateSeatLockers();
+    waitUntil(
+        () ->
+            holder.transaction.await(
+                target -> CompletableFuture.completedFuture(target.hasEnded())));
+
+    assertThatThrownBy(() -> holder.transaction.await(EngineTransaction::confirmLocks))
+        .isInstanceOf(RuntimeException.class);
+    assertThat(holder.hasLostLocks).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET TRANSACTION READ ONLY", "CREATE TABLE refunds (id int)"})
+  void exclusiveApplyClosesTheTablesAndAbortsTheWaiter(String lastStatement) {
+    Leased holder = begin(increment(1), lastStatement);
+    Leased waiter = startWaiter(true, "SELECT value FROM seats WHERE id = 1 FOR UPDATE");
+
+    Writeset writeset = holder.submit();
+
+    assertThat(holder.closedTables.names()).containsExactly(SEATS);
+    assertThat(waiter.transaction.awaitResult().getSqlState()).isEqualTo("40001");
+    holder.commit(writeset);
+    assertThat(session.query(LIST_VALUES)).containsExactly("1", "0");
+    assertThat(holder.hasLostLocks).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"seats, 40001", "orders, ok"})
+  void routineThatOutlastsTheDrainIsAbortedOnlyIfItUsesAClosedTable(
+      String table, String expectedSqlState) {
+    session.query("CREATE TABLE latch ()");
+    Leased latchHolder = begin("LOCK TABLE latch");
+    Leased holder = begin(increment(1), "SET TRANSACTION READ ONLY");
+    Leased routine =
+        startWaiter(true, "DO $$ BEGIN PERFORM FROM latch; PERFORM FROM " + table + "; END $$");
+    holder.submit();
+
+    latchHolder.transaction.call(EngineTransaction::abort);
+
+    assertThat(routine.transaction.awaitResult().getSqlState()).isEqualTo(expectedSqlState);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FOR UPDATE, 40001", "'', ok"})
+  void exclusiveApplyAbortsOnlyLockingCursors(String clause, String expectedSqlState) {
+    Leased reader = begin("DECLARE open_seats CURSOR FOR SELECT id FROM seats " + clause);
+    Leased holder = begin("UPDATE seats SET id = 3 WHERE id = 1", "SET TRANSACTION READ ONLY");
+
+    holder.commit(holder.submit());
+
+    assertThat(reader.transaction.run("FETCH ALL FROM open_seats").getSqlState())
+        .isEqualTo(expectedSqlState);
+  }
+
+  @Test
+  void pendingBlockerOfTheApplierClosesItsTablesAfterItsVerdict() {
+    TestSession.Transaction earlier = session.begin();
+    earlier.query("TRUNCATE orders");
+    Writeset truncation = earlier.finishWithoutCommit();
+    Leased blocker = begin("SELECT FROM orders", increment(1));
+    Writeset writeset = blocker.submit();
+    Counter abortCounter = replica.metrics.counter("lazyrep.postgres.applier_blockers_aborted");
+    double abortCount = abortCounter.count();
+    CompletableFuture<Void> applied = replica.startBatch(truncation, writeset);
+    waitUntil(() -> abortCounter.count() >= abortCount + 3);
+    assertThat(applied).isNotDone();
+
+    long version = replica.getVersion();
+    blocker.transaction.call(target -> target.commitInPlace(version));
+
+    applied.join();
+    assertThat(blocker.closedTables.names()).containsExactly(SEATS);
+    assertThat(blocker.hasLostLocks).isFalse();
+    assertThat(session.query(LIST_VALUES)).containsExactly("1", "0");
+  }
+
+  @Test
+  void truncationCommitsInPlaceAndAbortsOnlyOlderSnapshots() {
+    TestSession.Transaction snapshotReader = session.begin();
+    snapshotReader.query("SELECT FROM orders");
+    Leased holder = begin("TRUNCATE seats", "INSERT INTO seats VALUES (1, 5)");
+    Leased waiter = startWaiter(true, increment(1) + " RETURNING value");
+
+    holder.commit(holder.submit());
+
+    assertThat(holder.closedTables.names()).isEmpty();
+    assertThat(waiter.transaction.awaitResult().getRows()).containsExactly("6");
+    assertThat(snapshotReader.run(LIST_VALUES).getSqlState()).isEqualTo("40001");
+  }
+
+  @Test
+  void snapshotAfterATableLockHasTheVersionOfTheHolder() {
+    Leased holder = begin(increment(1));
+    Writeset first = holder.submit();
+    Leased waiter = startWaiter(false, "LOCK TABLE seats");
+    holder.commit(first);
+    waiter.transaction.awaitResult();
+
+    assertThat(waiter.transaction.query(increment(1) + " RETURNING value")).containsExactly("2");
+    assertThat(waiter.submit().snapshotVersion()).isEqualTo(replica.getVersion());
+    assertThat(waiter.listLockedTables()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PERFORM 1, true", "INSERT INTO orders VALUES (1), false"})
+  void schemaChangeCountsOnlyFromTheFirstWrite(String firstCommand, boolean expectsNewVersion) {
+    long startVersion = replica.getVersion();
+    Leased migration = begin("DO $$ BEGIN " + firstCommand + "; END $$");
+    session.query("CREATE FUNCTION get_price() RETURNS int RETURN 1");
+
+    migration.transaction.query(increment(1));
+
+    assertThat(migration.submit().snapshotVersion())
+        .isEqualTo(expectsNewVersion ? replica.getVersion() : startVersion);
+  }
+
+  @Test
+  void schemaChangeTakesTheNameThatAWriterReferences() {
+    Leased writer = begin(increment(1));
+    Writeset rows = writer.submit();
+    writer.commit(rows);
+    Leased migration = begin("ALTER TABLE seats ADD price int");
+    Writeset change = migration.submit();
+
+    List<String> checkedNames =
+        rows.tables().stream()
+            .map(TableAccess::table)
+            .filter(name -> !writer.listLockedTables().contains(name))
+            .toList();
+    assertThat(change.tables())
+        .anyMatch(
+            access ->
+                access.mode() == TableAccess.Mode.EXCLUSIVE
+                    && checkedNames.contains(access.table()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PERFORM FROM seats, false",
+    "PERFORM FROM seats FOR UPDATE, true",
+    "DELETE FROM seats, true"
+  })
+  void lockOutsideTheLeaseIsAFootprintMiss(String command, boolean expectsMiss) {
+    Leased leased = new Leased(true, TableSet.of("public.orders"));
+    transactions.add(leased);
+
+    Outcome outcome = leased.transaction.run("DO $$ BEGIN " + command + "; END $$").getOutcome();
+
+    assertThat(outcome).isInstanceOf(expectsMiss ? Outcome.LeaseRefused.class : Outcome.Open.class);
+  }
+
+  /** Runs {@code statements} at READ COMMITTED, with all tables leased. */
+  private Leased begin(String... statements) {
+    Leased leased = new Leased(true, TableSet.ALL);
+    transactions.add(leased);
+    Stream.of(statements).forEach(session::analyze);
+    Stream.of(statements).forEach(leased.transaction::query);
+    return leased;
+  }
+
+  private Leased startWaiter(boolean isReadCommitted, String statement) {
+    Leased waiter = new Leased(isReadCommitted, TableSet.ALL);
+    transactions.add(waiter);
+    waiter.send(statement);
+    waitUntil(
+        () ->
+            queryNumber(
+                    "SELECT count(*) FROM pg_locks WHERE NOT granted AND pid IN (SELECT pid FROM pg_stat_activity WHERE starts_with(query, '"
+                        + statement
+                        + "'))")
+                == 1);
+    return waiter;
+  }
+
+  private void terminateSeatLockers() {
+    assertThat(
+            queryNumber(
+                "SELECT count(lazyrep_pg_terminate_backend(pid, 30000)) FROM pg_locks WHERE relation = 'public.seats'::regclass AND mode = 'RowExclusiveLock'"))
+        .isOne();
+  }
+
+  private static List<Long> listKeys(Writeset writeset, Function<TableAccess, long[]> keys) {
+    return writeset.tables().stream()
+        .filter(access -> access.table().equals(SEATS))
+        .flatMapToLong(access -> Arrays.stream(keys.apply(access)))
+        .boxed()
+        .toList();
+  }
+
+  private static String increment(int id) {
+    return "UPDATE seats SET value = value + 1 WHERE id = " + id;
+  }
+
+  private long queryNumber(String sql) {
+    return replica.await(() -> superuser.query(sql)).getOnlyRow().getLong(0);
+  }
+
+  private static double getCommitCount() {
+    return replica.metrics.counter("lazyrep.postgres.commits_in_place").count();
+  }
+}
