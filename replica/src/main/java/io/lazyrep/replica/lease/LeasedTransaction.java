@@ -125,7 +125,7 @@ public final class LeasedTransaction implements HomeContext {
   }
 
   private Cancellable awaitGrants(HomeRequest request, Runnable task) {
-    HomeEpoch current = request.epoch() == epochNumber ? role.findEpoch(epochNumber) : null;
+    HomeEpoch current = request.epoch() == epochNumber || InjectedFault.SKIP_EPOCH_CONFIRMATION.isEnabled() ? role.findEpoch(epochNumber) : null;
     if (current == null) {
       listener.onRefused(LeaseRefused.Reason.NOT_HOME);
       return () -> {};
@@ -138,13 +138,17 @@ public final class LeasedTransaction implements HomeContext {
       requestedTables = requestedTables.union(added);
       hasBriefLease |= request.isBrief();
     }
-    return current.getGrants().awaitGrants(requestedTables, task);
+    return current.getGrants().awaitGrants(listAwaitedTables(), task);
+  }
+
+  private TableSet listAwaitedTables() {
+    return requestedTables.filter(table -> !leasedTables.names().contains(table));
   }
 
   private Cancellable awaitApply(Runnable task) {
     HomeEpoch current = getCurrentEpoch();
     long version =
-        Math.max(current.getStartVersion(), current.getGrants().findGrantVersion(requestedTables));
+        Math.max(current.getStartVersion(), current.getGrants().findGrantVersion(listAwaitedTables()));
     return services
         .appliedVersion()
         .runAt(

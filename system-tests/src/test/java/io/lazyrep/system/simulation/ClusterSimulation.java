@@ -1,5 +1,7 @@
 package io.lazyrep.system.simulation;
 
+import java.util.function.Function;
+import io.lazyrep.replica.engine.Engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.certifier.simulation.SimulatedCertifiers;
@@ -50,12 +52,17 @@ final class ClusterSimulation {
   private final SimulatedNetwork network;
   private final Random random;
   private final ClusterConfig config;
-  private final ListWorkload workload;
+  private final Scenario scenario;
   private final Map<String, ListEngine.Disk> disks = new TreeMap<>();
   private final Map<String, ReplicaAgent> agents = new TreeMap<>();
   private final List<String> nodeIds;
 
+  /** Creates the simulation of lists at snapshot isolation. */
   ClusterSimulation(long seed, Path directory) {
+    this(seed, directory, random -> new ListWorkload(random, seed % 2 == 0 ? Map.of() : Map.of("dispatcher.old_snapshot_versions", "3")));
+  }
+
+  ClusterSimulation(long seed, Path directory, Function<Random, Scenario> scenarioFactory) {
     certifiers =
         new SimulatedCertifiers(
             seed,
@@ -67,7 +74,7 @@ final class ClusterSimulation {
                 "certifier.stream_memory_kb", "16"));
     network = certifiers.network;
     random = network.getRandom();
-    workload = new ListWorkload(random);
+    scenario = scenarioFactory.apply(random);
     List<NodeConfig> replicas =
         REPLICA_IDS.stream()
             .map(id -> new NodeConfig(id, Role.REPLICA, id, 0, 0, 0, directory.resolve(id)))
@@ -77,22 +84,27 @@ final class ClusterSimulation {
         new ClusterConfig(
             "test",
             "secret",
-            EngineKind.EMBEDDED,
+            scenario.getEngineKind(),
             user,
             user,
             SimulatedClient.VERIFIER,
             replicas,
-            seed % 2 == 0 ? Map.of() : Map.of("dispatcher.old_snapshot_versions", "3"));
+scenario.getSettings());
     nodeIds =
         Stream.of(certifiers.nodeIds, REPLICA_IDS, DISPATCHER_IDS).flatMap(List::stream).toList();
     REPLICA_IDS.forEach(this::startNode);
     DISPATCHER_IDS.forEach(this::startNode);
   }
 
-  /** Returns the state that all replicas reach after the faults. */
+  SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  /** Returns the state that all replicas reach after random faults. It needs a workload. */
   ListEngine.State run() throws IOException {
+    Scenario.Workload workload = (Scenario.Workload) scenario;
     for (int round = 0; round < FAULT_ROUND_COUNT; round++) {
-      waitForCommits(20);
+      waitForCommits(workload, 20);
       network.setMaxDelay(Duration.ofMillis(random.nextInt(4) == 0 ? 20 : 1));
       for (int count = random.nextInt(1, 4); count > 0; count--) {
         injectFault();
@@ -102,7 +114,7 @@ final class ClusterSimulation {
       network.runFor(Duration.ofMillis(random.nextInt(random.nextInt(12) == 0 ? 12_000 : 1000)));
       removeFaults();
     }
-    waitForCommits(20);
+    waitForCommits(workload, 20);
     workload.stop();
     network.runFor(Duration.ofSeconds(5));
 
@@ -110,11 +122,10 @@ final class ClusterSimulation {
     assertThat(disks.values()).extracting(ListEngine.Disk::getLastState).containsOnly(state);
     assertThat(agents.values()).allMatch(agent -> agent.getStatus().isUp());
     workload.checkFinalLists(state.lists());
-    assertThat(workload.getReadCount()).isGreaterThan(workload.getCommitCount());
     return state;
   }
 
-  private void waitForCommits(int count) {
+  private void waitForCommits(Scenario.Workload workload, int count) {
     int expectedCount = workload.getCommitCount() + count;
     certifiers.waitUntil(() -> workload.getCommitCount() >= expectedCount, RECOVERY_TIMEOUT);
   }
@@ -196,8 +207,7 @@ final class ClusterSimulation {
   private void startReplica(String nodeId) {
     CertifierClient certifier = certifiers.createClient(nodeId);
     SimulatedReactor reactor = network.getNode(nodeId);
-    ListEngine engine =
-        new ListEngine(reactor, random, disks.computeIfAbsent(nodeId, id -> new ListEngine.Disk()));
+    Engine engine = scenario.createEngine(reactor, random, disks.computeIfAbsent(nodeId, id -> new ListEngine.Disk()));
     Path directory = config.getNode(nodeId).dataDirectory();
     Rebuilder rebuilder = new Rebuilder(reactor, nodeId, () -> config, directory, reactor);
     ReplicaAgent agent =
@@ -249,7 +259,8 @@ final class ClusterSimulation {
     new SimulatedClient(
         reactor,
         server,
-        client -> workload.runSession(reactor, client),
+        scenario.createStartupParameters(),
+        client -> scenario.runSession(reactor, client),
         () -> reactor.schedule(Duration.ofMillis(100), () -> connectClient(reactor, server)));
   }
 

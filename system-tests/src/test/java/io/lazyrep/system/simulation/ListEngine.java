@@ -43,7 +43,7 @@ import java.util.concurrent.CompletableFuture;
  * A database of lists at snapshot isolation, whose steps take random time. It runs each {@link
  * ListStatement}. A writeset holds whole lists, so a missed conflict loses an element.
  */
-final class ListEngine implements Engine {
+class ListEngine implements Engine {
   /** The lists by {@code "table key"}, each element followed by a comma. */
   record Rows(Map<String, String> lists) {}
 
@@ -110,16 +110,39 @@ final class ListEngine implements Engine {
   @Override
   public CompletableFuture<Void> apply(List<CommittedWriteset> batch) {
     CompletableFuture<Void> applied = new CompletableFuture<>();
-    pendingApply =
-        scheduleStep(
-            random.nextInt(30) == 0 ? 50_000 : 3000,
-            () -> {
-              Map<String, String> lists = new TreeMap<>(disk.getLastState().lists());
-              batch.forEach(writeset -> lists.putAll(CODEC.decode(writeset.changes()).lists()));
-              disk.states.add(new State(batch.get(batch.size() - 1).getPosition(), lists));
-              applied.complete(null);
-            });
+    scheduleApplyStep(() -> applyBatch(batch, () -> applied.complete(null)));
     return applied;
+  }
+
+  void scheduleApplyStep(Runnable step) {
+    pendingApply = scheduleStep(random.nextInt(30) == 0 ? 50_000 : 3000, step);
+  }
+
+  void applyBatch(List<CommittedWriteset> batch, Runnable callback) {
+    storeRows(batch);
+    callback.run();
+  }
+
+  void storeRows(List<CommittedWriteset> batch) {
+    Map<String, String> lists = new TreeMap<>(getLastState().lists());
+    batch.forEach(writeset -> lists.putAll(decodeRows(writeset)));
+    disk.states.add(new State(batch.get(batch.size() - 1).getPosition(), lists));
+  }
+
+  State getLastState() {
+    return disk.getLastState();
+  }
+
+  Random getRandom() {
+    return random;
+  }
+
+  static byte[] encodeRows(Map<String, String> lists) {
+    return CODEC.encode(new Rows(lists));
+  }
+
+  static Map<String, String> decodeRows(CommittedWriteset writeset) {
+    return CODEC.decode(writeset.changes()).lists();
   }
 
   @Override
@@ -159,11 +182,11 @@ final class ListEngine implements Engine {
   @Override
   public void close() {}
 
-  private Cancellable scheduleStep(int maxDelayMicros, Runnable step) {
+  Cancellable scheduleStep(int maxDelayMicros, Runnable step) {
     return scheduler.schedule(Duration.ofNanos(1000L * random.nextInt(maxDelayMicros)), step);
   }
 
-  private static String getTable(String row) {
+  static String getTable(String row) {
     return "public." + row.substring(0, row.indexOf(' '));
   }
 
@@ -239,7 +262,7 @@ final class ListEngine implements Engine {
             long[] keys = keyList.stream().mapToLong(key -> key).toArray();
             tables.add(new TableAccess(table, TableAccess.Mode.WRITE, 0, keys, new long[0], keys));
           });
-      byte[] changes = CODEC.encode(new Rows(writtenLists));
+      byte[] changes = encodeRows(writtenLists);
       Writeset writeset =
           new Writeset(snapshot.position().version(), false, tables, List.of(), changes);
       return new Outcome.Finished(tables.isEmpty() ? null : writeset, null, false, false);

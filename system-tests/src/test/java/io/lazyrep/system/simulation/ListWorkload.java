@@ -1,5 +1,7 @@
 package io.lazyrep.system.simulation;
 
+import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.replica.engine.Engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.runtime.Scheduler;
@@ -17,7 +19,7 @@ import java.util.function.Consumer;
  * Appends to and reads the lists of {@link ListEngine}, and checks every result. An element with
  * the prefix {@code p} is appended to the same key of both tables in one transaction.
  */
-final class ListWorkload {
+final class ListWorkload implements Scenario.Workload {
   private static final List<String> TABLES = List.of("a", "b");
   private static final int KEY_COUNT = 8;
   private static final int COMMITS_PER_KEY = 25;
@@ -39,6 +41,7 @@ final class ListWorkload {
   }
 
   private final Random random;
+  private final Map<String, String> settings;
   private final Map<String, Row> rows = new TreeMap<>();
   private final Set<String> abortedElements = new HashSet<>();
   private int elementCount;
@@ -46,31 +49,70 @@ final class ListWorkload {
   private int readCount;
   private boolean isStopped;
 
-  ListWorkload(Random random) {
+  ListWorkload(Random random, Map<String, String> settings) {
     this.random = random;
+    this.settings = settings;
   }
 
-  int getCommitCount() {
+  @Override
+  public Map<String, String> getSettings() {
+    return settings;
+  }
+
+  @Override
+  public EngineKind getEngineKind() {
+    return EngineKind.EMBEDDED;
+  }
+
+  @Override
+  public Engine createEngine(Scheduler scheduler, Random engineRandom, ListEngine.Disk disk) {
+    return new ListEngine(scheduler, engineRandom, disk);
+  }
+
+  @Override
+  public int getCommitCount() {
     return commitCount;
   }
 
-  int getReadCount() {
-    return readCount;
-  }
-
-  void stop() {
+  @Override
+  public void stop() {
     isStopped = true;
   }
 
-  /** Runs transactions until {@link #stop}. */
-  void runSession(Scheduler scheduler, SimulatedClient client) {
-    if (isStopped) {
-      return;
+  @Override
+  public void runSession(Scheduler scheduler, SimulatedClient client) {
+    if (!isStopped) {
+      runTransaction(client, () -> scheduler.schedule(
+                Duration.ofMillis(random.nextInt(10)), () -> runSession(scheduler, client)));
     }
-    Runnable next =
-        () ->
-            scheduler.schedule(
-                Duration.ofMillis(random.nextInt(10)), () -> runSession(scheduler, client));
+  }
+
+  /** Appends to one list, and reads another. That read must be fresh at its own start. */
+  void runAtLevel(SimulatedClient client, String begin, Runnable next) {
+    int key = commitCount / COMMITS_PER_KEY + random.nextInt(KEY_COUNT);
+    int tableIndex = random.nextInt(TABLES.size());
+    String appendedName = TABLES.get(tableIndex) + " " + key;
+    String readName = TABLES.get(random.nextInt(TABLES.size())) + " " + (key + 1);
+    String element = "s" + ++elementCount;
+    Consumer<String> onError = createErrorHandler(client, sqlState -> recordFailure(element, sqlState), next);
+    sendQueries(client, List.of(begin, ListStatement.formatAppend(appendedName, element)), new ArrayList<>(),
+        noValues -> {
+          int observedCount = getRow(readName).observedElements.size();
+          sendQueries(client, List.of(ListStatement.formatRead(readName), "COMMIT"), new ArrayList<>(),
+              values -> {
+                commitCount++;
+                readCount++;
+                checkRead(readName, values.get(0), observedCount);
+                getRow(appendedName).observeElement(element);
+                next.run();
+              },
+              onError);
+        },
+        onError);
+  }
+
+  /** Runs a random transaction at snapshot isolation. */
+  void runTransaction(SimulatedClient client, Runnable next) {
     // The keys in use advance, which keeps the lists short.
     int key = commitCount / COMMITS_PER_KEY + random.nextInt(KEY_COUNT);
     List<String> pair = TABLES.stream().map(table -> table + " " + key).toList();
@@ -85,7 +127,9 @@ final class ListWorkload {
   }
 
   /** Checks that {@code lists} hold every acknowledged element once, and no aborted one. */
-  void checkFinalLists(Map<String, String> lists) {
+  @Override
+  public void checkFinalLists(Map<String, String> lists) {
+    assertThat(readCount).isGreaterThan(commitCount);
     rows.forEach(
         (name, row) -> {
           String list = lists.getOrDefault(name, "");
@@ -189,11 +233,15 @@ final class ListWorkload {
           onCommit.accept(values);
           next.run();
         },
-        sqlState -> {
-          assertThat(sqlState).isIn("40001", "57P03", UNKNOWN_OUTCOME);
-          onError.accept(sqlState);
-          client.sendQuery("ROLLBACK", result -> next.run());
-        });
+        createErrorHandler(client, onError, next));
+  }
+
+  private static Consumer<String> createErrorHandler(SimulatedClient client, Consumer<String> onError, Runnable next) {
+    return sqlState -> {
+      assertThat(sqlState).isIn("40001", "57P03", UNKNOWN_OUTCOME);
+      onError.accept(sqlState);
+      client.sendQuery("ROLLBACK", result -> next.run());
+    };
   }
 
   private static void sendQueries(
@@ -224,7 +272,7 @@ final class ListWorkload {
     return rows.computeIfAbsent(name, absent -> new Row());
   }
 
-  private static List<String> splitList(String list) {
+  static List<String> splitList(String list) {
     List<String> parts = List.of(list.split(",", -1));
     return parts.subList(0, parts.size() - 1);
   }

@@ -1,5 +1,6 @@
 package io.lazyrep.system.simulation;
 
+import java.util.TreeMap;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.dispatcher.session.ClientConnection;
 import io.lazyrep.dispatcher.session.ClientSocket;
@@ -29,18 +30,25 @@ final class SimulatedClient implements ClientSocket {
 
   private final Scheduler scheduler;
   private final ClientConnection connection;
+  private final Map<String, String> startupParameters;
   private final Runnable onClose;
   private Consumer<Result> callback;
   private String value = "";
   private String sqlState = "";
 
   SimulatedClient(
-      Scheduler scheduler, SqlServer server, Consumer<SimulatedClient> onLogin, Runnable onClose) {
+      Scheduler scheduler, SqlServer server, Map<String, String> startupParameters, Consumer<SimulatedClient> onLogin, Runnable onClose) {
     this.scheduler = scheduler;
     this.onClose = onClose;
     callback = result -> onLogin.accept(this);
     connection = server.accept(this);
-    write(output -> FrontendMessages.writeStartup(output, Map.of("user", USER)));
+    this.startupParameters = new TreeMap<>(startupParameters);
+    this.startupParameters.put("user", USER);
+    write(output -> FrontendMessages.writeStartup(output, this.startupParameters));
+  }
+
+  Map<String, String> getStartupParameters() {
+    return startupParameters;
   }
 
   void sendQuery(String text, Consumer<Result> onResult) {
