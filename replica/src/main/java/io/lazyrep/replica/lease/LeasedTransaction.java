@@ -125,7 +125,10 @@ public final class LeasedTransaction implements HomeContext {
   }
 
   private Cancellable awaitGrants(HomeRequest request, Runnable task) {
-    HomeEpoch current = request.epoch() == epochNumber || InjectedFault.SKIP_EPOCH_CONFIRMATION.isEnabled() ? role.findEpoch(epochNumber) : null;
+    HomeEpoch current =
+        request.epoch() == epochNumber || InjectedFault.SKIP_EPOCH_CONFIRMATION.isEnabled()
+            ? role.findEpoch(epochNumber)
+            : null;
     if (current == null) {
       listener.onRefused(LeaseRefused.Reason.NOT_HOME);
       return () -> {};
@@ -148,7 +151,8 @@ public final class LeasedTransaction implements HomeContext {
   private Cancellable awaitApply(Runnable task) {
     HomeEpoch current = getCurrentEpoch();
     long version =
-        Math.max(current.getStartVersion(), current.getGrants().findGrantVersion(listAwaitedTables()));
+        Math.max(
+            current.getStartVersion(), current.getGrants().findGrantVersion(listAwaitedTables()));
     return services
         .appliedVersion()
         .runAt(

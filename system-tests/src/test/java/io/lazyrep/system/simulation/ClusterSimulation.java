@@ -1,14 +1,11 @@
 package io.lazyrep.system.simulation;
 
-import java.util.function.Function;
-import io.lazyrep.replica.engine.Engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.certifier.simulation.SimulatedCertifiers;
 import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.client.RemoteCertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
-import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.core.simulation.SimulatedNetwork;
@@ -21,6 +18,7 @@ import io.lazyrep.dispatcher.session.SessionRegistry;
 import io.lazyrep.dispatcher.session.SqlServer;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.replica.ReplicaAgent;
+import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.rebuild.Rebuilder;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -33,6 +31,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -59,7 +58,13 @@ final class ClusterSimulation {
 
   /** Creates the simulation of lists at snapshot isolation. */
   ClusterSimulation(long seed, Path directory) {
-    this(seed, directory, random -> new ListWorkload(random, seed % 2 == 0 ? Map.of() : Map.of("dispatcher.old_snapshot_versions", "3")));
+    this(
+        seed,
+        directory,
+        random ->
+            new ListWorkload(
+                random,
+                seed % 2 == 0 ? Map.of() : Map.of("dispatcher.old_snapshot_versions", "3")));
   }
 
   ClusterSimulation(long seed, Path directory, Function<Random, Scenario> scenarioFactory) {
@@ -89,7 +94,7 @@ final class ClusterSimulation {
             user,
             SimulatedClient.VERIFIER,
             replicas,
-scenario.getSettings());
+            scenario.getSettings());
     nodeIds =
         Stream.of(certifiers.nodeIds, REPLICA_IDS, DISPATCHER_IDS).flatMap(List::stream).toList();
     REPLICA_IDS.forEach(this::startNode);
@@ -207,7 +212,9 @@ scenario.getSettings());
   private void startReplica(String nodeId) {
     CertifierClient certifier = certifiers.createClient(nodeId);
     SimulatedReactor reactor = network.getNode(nodeId);
-    Engine engine = scenario.createEngine(reactor, random, disks.computeIfAbsent(nodeId, id -> new ListEngine.Disk()));
+    Engine engine =
+        scenario.createEngine(
+            reactor, random, disks.computeIfAbsent(nodeId, id -> new ListEngine.Disk()));
     Path directory = config.getNode(nodeId).dataDirectory();
     Rebuilder rebuilder = new Rebuilder(reactor, nodeId, () -> config, directory, reactor);
     ReplicaAgent agent =

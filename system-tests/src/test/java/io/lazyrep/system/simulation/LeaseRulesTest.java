@@ -29,7 +29,8 @@ public final class LeaseRulesTest {
   private static final String READ_LIST = ListStatement.formatRead("a 1");
   private static final String READ_TICKETS = ListStatement.formatRead("tickets 1");
   private static final String LOCK_SHOW = LockingStatement.formatLock(1);
-  private static final Map<InjectedFault, Consumer<Schedules>> SCHEDULES = new EnumMap<>(InjectedFault.class);
+  private static final Map<InjectedFault, Consumer<Schedules>> SCHEDULES =
+      new EnumMap<>(InjectedFault.class);
 
   static {
     SCHEDULES.put(InjectedFault.ACCEPT_FOREIGN_WRITESET, Schedules::writeLeasedRowElsewhere);
@@ -55,7 +56,8 @@ public final class LeaseRulesTest {
 
   /** Runs the schedule of the enabled fault. {@code arguments} is the data directory. */
   public static void main(String[] arguments) {
-    InjectedFault fault = listFaults().stream().filter(InjectedFault::isEnabled).findAny().orElseThrow();
+    InjectedFault fault =
+        listFaults().stream().filter(InjectedFault::isEnabled).findAny().orElseThrow();
     SCHEDULES.get(fault).accept(new Schedules(Path.of(arguments[0])));
   }
 
@@ -67,7 +69,8 @@ public final class LeaseRulesTest {
 
   @ParameterizedTest
   @MethodSource("listFaults")
-  void scheduleIsWrongWithoutTheRule(InjectedFault fault, @TempDir Path directory) throws Exception {
+  void scheduleIsWrongWithoutTheRule(InjectedFault fault, @TempDir Path directory)
+      throws Exception {
     assertThat(FaultyProcess.runUntilFailure(fault, getClass(), directory)).contains(VIOLATION);
   }
 
@@ -154,7 +157,8 @@ public final class LeaseRulesTest {
 
     void loseLockAfterSale() {
       CompletableFuture<Result> waiter = startLockWaiter();
-      CompletableFuture<Result> sale = cluster.start(OTHER_DISPATCHER, LockingStatement.formatInsert(1, "y"));
+      CompletableFuture<Result> sale =
+          cluster.start(OTHER_DISPATCHER, LockingStatement.formatInsert(1, "y"));
       home.setApplyPaused(sale.isDone());
       assertThat(cluster.await(sale).sqlState()).isEmpty();
       home.findHolder("shows 1").abortForEngine();
@@ -204,7 +208,9 @@ public final class LeaseRulesTest {
       home.setApplyPaused(true);
       cluster.run(OTHER_DISPATCHER, formatTransaction("y"));
       Result read = cluster.await(cluster.send(FIRST, READ_LIST));
-      assertThat(read.sqlState()).as(VIOLATION + "the deposed home has answered").isEqualTo("40001");
+      assertThat(read.sqlState())
+          .as(VIOLATION + "the deposed home has answered")
+          .isEqualTo("40001");
     }
 
     /** The first holder locks a table that is not leased, and outlasts its drain. */
@@ -231,7 +237,9 @@ public final class LeaseRulesTest {
 
     private void checkRead(CompletableFuture<Result> read, String expected) {
       home.setApplyPaused(false);
-      assertThat(cluster.await(read)).as(VIOLATION + "a stale read").isEqualTo(new Result(expected, ""));
+      assertThat(cluster.await(read))
+          .as(VIOLATION + "a stale read")
+          .isEqualTo(new Result(expected, ""));
     }
 
     private static String formatAppend(String element) {

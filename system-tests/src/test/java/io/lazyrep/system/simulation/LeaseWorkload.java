@@ -1,8 +1,8 @@
 package io.lazyrep.system.simulation;
 
-import io.lazyrep.core.config.EngineKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.replica.engine.Engine;
 import java.time.Duration;
@@ -82,7 +82,10 @@ final class LeaseWorkload implements Scenario.Workload {
     }
     boolean isLocking = scheduler.getNanoTime() % CYCLE.toNanos() < LOCKING_PERIOD.toNanos();
     Runnable next =
-        () -> scheduler.schedule(Duration.ofMillis(random.nextInt(isLocking ? 6 : 120)), () -> runSession(scheduler, client));
+        () ->
+            scheduler.schedule(
+                Duration.ofMillis(random.nextInt(isLocking ? 6 : 120)),
+                () -> runSession(scheduler, client));
     PartnerSale partnerSale = partnerSales.poll();
     if (partnerSale != null) {
       sellAsPartner(client, partnerSale, next);
@@ -98,7 +101,8 @@ final class LeaseWorkload implements Scenario.Workload {
 
   private void readTickets(SimulatedClient client, Runnable next) {
     int show = attemptCount / ATTEMPTS_PER_SHOW - random.nextInt(2);
-    queryTickets(client, formatRead(Math.max(0, show)), Math.max(0, show), next, tickets -> next.run());
+    queryTickets(
+        client, formatRead(Math.max(0, show)), Math.max(0, show), next, tickets -> next.run());
   }
 
   /**
@@ -116,47 +120,94 @@ final class LeaseWorkload implements Scenario.Workload {
     lockedTickets.add(ticket);
     Runnable commit = () -> runQuery(client, "COMMIT", next, value -> next.run());
     Runnable commitSale =
-        () -> runQuery(client, "COMMIT", next, value -> {
-          recordAcknowledgement(show, ticket);
-          next.run();
-        });
+        () ->
+            runQuery(
+                client,
+                "COMMIT",
+                next,
+                value -> {
+                  recordAcknowledgement(show, ticket);
+                  next.run();
+                });
     if (kind == 1) {
-      runQuery(client, READ_COMMITTED, next, begun ->
-          runQuery(client, LockingStatement.formatLock(show), next, locked ->
-              queryTickets(client, formatRead(show), show, next, tickets -> {
-                if (tickets.isEmpty()) {
-                  runQuery(client, LockingStatement.formatInsert(show, ticket), next, inserted -> commitSale.run());
-                } else {
-                  commit.run();
-                }
-              })));
+      runQuery(
+          client,
+          READ_COMMITTED,
+          next,
+          begun ->
+              runQuery(
+                  client,
+                  LockingStatement.formatLock(show),
+                  next,
+                  locked ->
+                      queryTickets(
+                          client,
+                          formatRead(show),
+                          show,
+                          next,
+                          tickets -> {
+                            if (tickets.isEmpty()) {
+                              runQuery(
+                                  client,
+                                  LockingStatement.formatInsert(show, ticket),
+                                  next,
+                                  inserted -> commitSale.run());
+                            } else {
+                              commit.run();
+                            }
+                          })));
     } else {
-      runQuery(client, kind == 0 ? READ_COMMITTED : SNAPSHOT_ISOLATION, next, begun ->
-          queryTickets(client, LockingStatement.formatSale(show, ticket), show, next,
-              tickets -> (tickets.isEmpty() ? commitSale : commit).run()));
+      runQuery(
+          client,
+          kind == 0 ? READ_COMMITTED : SNAPSHOT_ISOLATION,
+          next,
+          begun ->
+              queryTickets(
+                  client,
+                  LockingStatement.formatSale(show, ticket),
+                  show,
+                  next,
+                  tickets -> (tickets.isEmpty() ? commitSale : commit).run()));
     }
   }
 
   /** The partner's sale counts as locked only if the holder's {@code ROLLBACK} reports no loss. */
-  private void holdLock(Scheduler scheduler, SimulatedClient client, int show, String ticket, Runnable next) {
+  private void holdLock(
+      Scheduler scheduler, SimulatedClient client, int show, String ticket, Runnable next) {
     Set<String> acknowledged = new HashSet<>();
     Runnable rollBack =
         createOnce(
             () -> {
               Set<String> ticketsUnderLock = Set.copyOf(acknowledged);
-              runQuery(client, "ROLLBACK", next, value -> {
-                lockedTickets.addAll(ticketsUnderLock);
-                next.run();
-              });
+              runQuery(
+                  client,
+                  "ROLLBACK",
+                  next,
+                  value -> {
+                    lockedTickets.addAll(ticketsUnderLock);
+                    next.run();
+                  });
             });
-    runQuery(client, random.nextBoolean() ? READ_COMMITTED : SNAPSHOT_ISOLATION, next, begun ->
-        runQuery(client, LockingStatement.formatLock(show), next, locked -> {
-          partnerSales.add(new PartnerSale(show, ticket, () -> {
-            acknowledged.add(ticket);
-            scheduler.execute(rollBack);
-          }));
-          scheduler.schedule(HOLDER_TIMEOUT, rollBack);
-        }));
+    runQuery(
+        client,
+        random.nextBoolean() ? READ_COMMITTED : SNAPSHOT_ISOLATION,
+        next,
+        begun ->
+            runQuery(
+                client,
+                LockingStatement.formatLock(show),
+                next,
+                locked -> {
+                  partnerSales.add(
+                      new PartnerSale(
+                          show,
+                          ticket,
+                          () -> {
+                            acknowledged.add(ticket);
+                            scheduler.execute(rollBack);
+                          }));
+                  scheduler.schedule(HOLDER_TIMEOUT, rollBack);
+                }));
   }
 
   private static Runnable createOnce(Runnable task) {
@@ -170,29 +221,43 @@ final class LeaseWorkload implements Scenario.Workload {
 
   private void sellAsPartner(SimulatedClient client, PartnerSale sale, Runnable next) {
     int show = sale.show();
-    queryTickets(client, formatRead(show), show, next, tickets -> {
-      if (!tickets.isEmpty()) {
-        next.run();
-        return;
-      }
-      runQuery(client, LockingStatement.formatInsert(show, sale.ticket()), next, inserted -> {
-        recordAcknowledgement(show, sale.ticket());
-        sale.onAcknowledgement().run();
-        next.run();
-      });
-    });
+    queryTickets(
+        client,
+        formatRead(show),
+        show,
+        next,
+        tickets -> {
+          if (!tickets.isEmpty()) {
+            next.run();
+            return;
+          }
+          runQuery(
+              client,
+              LockingStatement.formatInsert(show, sale.ticket()),
+              next,
+              inserted -> {
+                recordAcknowledgement(show, sale.ticket());
+                sale.onAcknowledgement().run();
+                next.run();
+              });
+        });
   }
 
   /** {@code text} must be at READ COMMITTED, or the first query of its transaction. */
-  private void queryTickets(SimulatedClient client, String text, int show, Runnable next, Consumer<String> onTickets) {
+  private void queryTickets(
+      SimulatedClient client, String text, int show, Runnable next, Consumer<String> onTickets) {
     boolean wasSold = soldShows.contains(show);
-    runQuery(client, text, next, tickets -> {
-      assertThat(wasSold && tickets.isEmpty()).as("the read of %s is fresh", text).isFalse();
-      if (!tickets.isEmpty()) {
-        soldShows.add(show);
-      }
-      onTickets.accept(tickets);
-    });
+    runQuery(
+        client,
+        text,
+        next,
+        tickets -> {
+          assertThat(wasSold && tickets.isEmpty()).as("the read of %s is fresh", text).isFalse();
+          if (!tickets.isEmpty()) {
+            soldShows.add(show);
+          }
+          onTickets.accept(tickets);
+        });
   }
 
   private void recordAcknowledgement(int show, String ticket) {
@@ -201,15 +266,18 @@ final class LeaseWorkload implements Scenario.Workload {
   }
 
   /** After an error it rolls back, and runs {@code next}. */
-  private static void runQuery(SimulatedClient client, String text, Runnable next, Consumer<String> onValue) {
-    client.sendQuery(text, result -> {
-      if (result.sqlState().isEmpty()) {
-        onValue.accept(result.value());
-      } else {
-        assertThat(result.sqlState()).as(text).isIn("40001", "57P03", "08007");
-        client.sendQuery("ROLLBACK", rolledBack -> next.run());
-      }
-    });
+  private static void runQuery(
+      SimulatedClient client, String text, Runnable next, Consumer<String> onValue) {
+    client.sendQuery(
+        text,
+        result -> {
+          if (result.sqlState().isEmpty()) {
+            onValue.accept(result.value());
+          } else {
+            assertThat(result.sqlState()).as(text).isIn("40001", "57P03", "08007");
+            client.sendQuery("ROLLBACK", rolledBack -> next.run());
+          }
+        });
   }
 
   private static String formatRead(int show) {

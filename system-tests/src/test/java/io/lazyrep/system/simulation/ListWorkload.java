@@ -1,10 +1,10 @@
 package io.lazyrep.system.simulation;
 
-import io.lazyrep.core.config.EngineKind;
-import io.lazyrep.replica.engine.Engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.replica.engine.Engine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -82,8 +82,11 @@ final class ListWorkload implements Scenario.Workload {
   @Override
   public void runSession(Scheduler scheduler, SimulatedClient client) {
     if (!isStopped) {
-      runTransaction(client, () -> scheduler.schedule(
-                Duration.ofMillis(random.nextInt(10)), () -> runSession(scheduler, client)));
+      runTransaction(
+          client,
+          () ->
+              scheduler.schedule(
+                  Duration.ofMillis(random.nextInt(10)), () -> runSession(scheduler, client)));
     }
   }
 
@@ -94,11 +97,18 @@ final class ListWorkload implements Scenario.Workload {
     String appendedName = TABLES.get(tableIndex) + " " + key;
     String readName = TABLES.get(random.nextInt(TABLES.size())) + " " + (key + 1);
     String element = "s" + ++elementCount;
-    Consumer<String> onError = createErrorHandler(client, sqlState -> recordFailure(element, sqlState), next);
-    sendQueries(client, List.of(begin, ListStatement.formatAppend(appendedName, element)), new ArrayList<>(),
+    Consumer<String> onError =
+        createErrorHandler(client, sqlState -> recordFailure(element, sqlState), next);
+    sendQueries(
+        client,
+        List.of(begin, ListStatement.formatAppend(appendedName, element)),
+        new ArrayList<>(),
         noValues -> {
           int observedCount = getRow(readName).observedElements.size();
-          sendQueries(client, List.of(ListStatement.formatRead(readName), "COMMIT"), new ArrayList<>(),
+          sendQueries(
+              client,
+              List.of(ListStatement.formatRead(readName), "COMMIT"),
+              new ArrayList<>(),
               values -> {
                 commitCount++;
                 readCount++;
@@ -236,7 +246,8 @@ final class ListWorkload implements Scenario.Workload {
         createErrorHandler(client, onError, next));
   }
 
-  private static Consumer<String> createErrorHandler(SimulatedClient client, Consumer<String> onError, Runnable next) {
+  private static Consumer<String> createErrorHandler(
+      SimulatedClient client, Consumer<String> onError, Runnable next) {
     return sqlState -> {
       assertThat(sqlState).isIn("40001", "57P03", UNKNOWN_OUTCOME);
       onError.accept(sqlState);

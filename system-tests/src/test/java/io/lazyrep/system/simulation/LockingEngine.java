@@ -56,7 +56,8 @@ final class LockingEngine extends ListEngine {
 
   @Override
   public EngineTransaction begin(TransactionStart start, TransactionListener listener) {
-    LockingTransaction transaction = new LockingTransaction(this, start.isReadCommitted(), listener);
+    LockingTransaction transaction =
+        new LockingTransaction(this, start.isReadCommitted(), listener);
     transactions.add(transaction);
     return transaction;
   }

@@ -54,7 +54,9 @@ record LockingStatement(List<Step> steps, Analysis analysis, boolean returnsRow)
       String tickets = "tickets " + sale.group(2);
       return text.startsWith("INSERT")
           ? new LockingStatement(
-              List.of(new Step(Action.INSERT, tickets, sale.group(3))), analyzeTable(tickets, false, false), false)
+              List.of(new Step(Action.INSERT, tickets, sale.group(3))),
+              analyzeTable(tickets, false, false),
+              false)
           : new LockingStatement(
               List.of(
                   new Step(Action.LOCK, "shows " + sale.group(2), ""),
@@ -68,17 +70,29 @@ record LockingStatement(List<Step> steps, Analysis analysis, boolean returnsRow)
     Step read = new Step(Action.READ, row, "");
     if (statement.element() != null) {
       return new LockingStatement(
-          List.of(new Step(Action.LOCK_FOR_WRITE, row, ""), new Step(Action.APPEND, row, statement.element())),
+          List.of(
+              new Step(Action.LOCK_FOR_WRITE, row, ""),
+              new Step(Action.APPEND, row, statement.element())),
           analyzeTable(row, false, false),
           false);
     }
     return text.endsWith(LOCKING_CLAUSE)
-        ? new LockingStatement(List.of(new Step(Action.LOCK, row, ""), read), analyzeTable(row, false, true), true)
+        ? new LockingStatement(
+            List.of(new Step(Action.LOCK, row, ""), read), analyzeTable(row, false, true), true)
         : new LockingStatement(List.of(read), analyzeTable(row, true, false), true);
   }
 
   private static Analysis analyzeTable(String row, boolean isRead, boolean locksRows) {
     return new Analysis(
-        List.of(ListEngine.getTable(row)), isRead, isRead, false, List.of(), !locksRows, true, null, null, locksRows);
+        List.of(ListEngine.getTable(row)),
+        isRead,
+        isRead,
+        false,
+        List.of(),
+        !locksRows,
+        true,
+        null,
+        null,
+        locksRows);
   }
 }

@@ -101,13 +101,17 @@ final class LockingTransaction implements EngineTransaction {
               } else if (!steps.isEmpty()) {
                 continueRun(finish);
               } else {
-                complete(finish ? finish() : new Outcome.Open(!heldLocks.isEmpty() || !writtenLists.isEmpty()));
+                complete(
+                    finish
+                        ? finish()
+                        : new Outcome.Open(!heldLocks.isEmpty() || !writtenLists.isEmpty()));
               }
             });
   }
 
   private void complete(Outcome outcome) {
-    listener.onComplete(ByteBufUtil.getBytes(output), Completion.of(outcome, getSnapshot().position().version()));
+    listener.onComplete(
+        ByteBufUtil.getBytes(output), Completion.of(outcome, getSnapshot().position().version()));
   }
 
   private ListEngine.State getSnapshot() {
@@ -131,7 +135,8 @@ final class LockingTransaction implements EngineTransaction {
         if (step.action() == LockingStatement.Action.LOCK) {
           explicitLocks.add(row);
         }
-        if (!isReadCommitted && !latestLists.getOrDefault(row, "").equals(snapshotLists.getOrDefault(row, ""))) {
+        if (!isReadCommitted
+            && !latestLists.getOrDefault(row, "").equals(snapshotLists.getOrDefault(row, ""))) {
           abortForEngine();
         }
       }
@@ -158,10 +163,17 @@ final class LockingTransaction implements EngineTransaction {
     if (!writtenLists.isEmpty()) {
       List<TableAccess> accesses = new ArrayList<>();
       for (String row : writtenLists.keySet()) {
-        accesses.add(createAccess(row, TableAccess.Mode.WRITE, List.of(Hashing.hash(0, row)), List.of()));
+        accesses.add(
+            createAccess(row, TableAccess.Mode.WRITE, List.of(Hashing.hash(0, row)), List.of()));
       }
       explicitLocks.forEach(row -> accesses.add(createLockAccess(row)));
-      writeset = new Writeset(getSnapshot().position().version(), false, accesses, List.of(), ListEngine.encodeRows(writtenLists));
+      writeset =
+          new Writeset(
+              getSnapshot().position().version(),
+              false,
+              accesses,
+              List.of(),
+              ListEngine.encodeRows(writtenLists));
     }
     if (writeset == null || home == null) {
       abort();
@@ -174,13 +186,16 @@ final class LockingTransaction implements EngineTransaction {
   /** Only snapshot isolation knows which rows it has locked. */
   private TableAccess createLockAccess(String row) {
     List<Long> marker =
-        InjectedFault.SKIP_LOCK_MARKER.isEnabled() ? List.of() : List.of(LockMarker.getKey(ListEngine.getTable(row)));
+        InjectedFault.SKIP_LOCK_MARKER.isEnabled()
+            ? List.of()
+            : List.of(LockMarker.getKey(ListEngine.getTable(row)));
     return isReadCommitted
         ? createAccess(row, TableAccess.Mode.REFERENCE, marker, List.of())
         : createAccess(row, TableAccess.Mode.WRITE, List.of(Hashing.hash(0, row)), marker);
   }
 
-  private static TableAccess createAccess(String row, TableAccess.Mode mode, List<Long> exclusiveKeys, List<Long> sharedKeys) {
+  private static TableAccess createAccess(
+      String row, TableAccess.Mode mode, List<Long> exclusiveKeys, List<Long> sharedKeys) {
     return new TableAccess(
         ListEngine.getTable(row),
         mode,
@@ -202,7 +217,9 @@ final class LockingTransaction implements EngineTransaction {
 
   private TableSet listAccessedTables() {
     return TableSet.copyOf(
-        Stream.concat(writtenLists.keySet().stream(), explicitLocks.stream()).map(ListEngine::getTable).toList());
+        Stream.concat(writtenLists.keySet().stream(), explicitLocks.stream())
+            .map(ListEngine::getTable)
+            .toList());
   }
 
   @Override

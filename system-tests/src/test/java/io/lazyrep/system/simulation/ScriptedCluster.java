@@ -87,7 +87,9 @@ final class ScriptedCluster implements Scenario {
   }
 
   void waitUntil(BooleanSupplier condition) {
-    assertThat(network.runUntil(condition, TIMEOUT)).as("the condition within %s", TIMEOUT).isTrue();
+    assertThat(network.runUntil(condition, TIMEOUT))
+        .as("the condition within %s", TIMEOUT)
+        .isTrue();
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.lazyrep.system.simulation;
 
-import java.util.TreeMap;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.dispatcher.session.ClientConnection;
 import io.lazyrep.dispatcher.session.ClientSocket;
@@ -14,6 +13,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** A PostgreSQL client on the event loop of its dispatcher. It has one query in flight. */
@@ -37,7 +37,11 @@ final class SimulatedClient implements ClientSocket {
   private String sqlState = "";
 
   SimulatedClient(
-      Scheduler scheduler, SqlServer server, Map<String, String> startupParameters, Consumer<SimulatedClient> onLogin, Runnable onClose) {
+      Scheduler scheduler,
+      SqlServer server,
+      Map<String, String> startupParameters,
+      Consumer<SimulatedClient> onLogin,
+      Runnable onClose) {
     this.scheduler = scheduler;
     this.onClose = onClose;
     callback = result -> onLogin.accept(this);

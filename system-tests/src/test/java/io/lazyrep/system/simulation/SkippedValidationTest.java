@@ -17,7 +17,8 @@ public final class SkippedValidationTest {
 
   @Test
   void simulationFindsAStaleRead(@TempDir Path directory) throws Exception {
-    String output = FaultyProcess.runUntilFailure(InjectedFault.SKIP_VALIDATION, getClass(), directory);
+    String output =
+        FaultyProcess.runUntilFailure(InjectedFault.SKIP_VALIDATION, getClass(), directory);
     assertThat(output).containsPattern("the read of .* is fresh");
   }
 }

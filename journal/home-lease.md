@@ -1,0 +1,70 @@
+# The home lease
+
+Status: built behind `dispatcher.home_lease`, which is off by default. The [older home](home-replica.md) is deleted when it
+becomes the default.
+
+## Problem
+
+The home replica was a hint. Certification still decided every conflict, and any replica could commit a row that a
+transaction at home had locked. `READ COMMITTED` then needed a version for each key, a barrier for each lock release, and a
+detector for waiters that had missed a commit. Each fix added a case: the known issues about locks grew with every round of
+testing, and several of them sold a seat twice. TPC-B fell from 2,260 to 780 transactions per second through these fixes.
+
+## Design
+
+A logged lease gives one replica the exclusive right to write some tables. Its native locks then decide `READ COMMITTED`, and
+snapshot isolation is still certified by keys, at home too.
+
+| invariant | enforced by |
+|---|---|
+| Only the home of the current epoch commits an access of a leased table, or DDL. | `LeaseTable` |
+| So each commit of a leased table is visible at home, or pending there. | `TableGrants` waits for the grant's version |
+| No request overtakes a pending commit that it may read, or that a routine which it unblocks may read. | `RequestGate` |
+| A pending commit holds its locks, or its tables are closed. Otherwise its epoch submits nothing more. | `HomeEpoch` |
+| A commit is acknowledged once it is visible at home, or once its epoch has ended. | `LeasedTransaction`, `HomeSubmission` |
+| A reply leaves the dispatcher only after a barrier has confirmed its epoch. | `LeaseTracker`, `HeldLocks` |
+
+An exhaustive model of two replicas, two tables and up to three transactions preceded the code. It has 15 rules, and finds a
+double sale, a lost update or a stale read without each.
+
+## Options
+
+Each rejected option was judged on paper, except where a figure is given.
+
+| question | chosen | rejected |
+|---|---|---|
+| Who names the home | The candidate's agent, with a compare-and-set. It holds the epoch only in memory, so a restart needs a new one by construction. | The dispatcher. The agent then needs proof that an epoch in the log is not one from before its restart. |
+| Who requests grants | The agent, which counts the users of each table | Each dispatcher loop, with renewals and a timer in the leader |
+| Log entries | `NameHome`, and one declarative `SetLease` with all tables. With one in flight, its result is the state of the log, and a repetition is harmless. | `Drain`, `Grant` and `Release`, each with its own rule for repetitions after an election |
+| Their versions | None. The result carries the committed version, which the home applies before it uses the grant. | A version each, which every replica would apply, and which would appear in restores |
+| Drains | Messages from the home to the dispatchers. A drain only prevents aborts. | A log entry and a field in each barrier |
+| Submission | The dispatcher sends `Submit` after the finish, and the agent submits. The epoch, speculation and advisory locks of the last statement are checked in between. | The agent submits at the finish. That saves one hop, and a prototype measured no gain from it alone: TPC-B 464 against 515 per second, `pgbench -N` 954 against 906. |
+| What escapes certification | The tables that the writeset names as locked, if the lease covers them now. A table that is missing from a footprint is still certified. | Every key of a `READ COMMITTED` writeset |
+
+## What the model omitted
+
+- **The submitter's own backend.** The model loses a backend only while its commit is pending. With a hop between the finish and
+  the submission, it can be lost earlier, and a second writer can then be logged first. So each round also verifies its members.
+- **Tables inside a lease of all tables.** A table must keep its grant when the wider one is released. Each table in use therefore
+  has its own entry, and inherits the version.
+- **Large transactions.** A grant would abort an upload at its end, so the certifier withholds that table meanwhile.
+
+## Tests
+
+`LeaseSimulationTest` runs the real dispatchers, agents and certifiers against an engine with row locks, under random faults. It
+passed 66 seeds.
+
+I expected it to find each removed rule too. In 12 seeds for each, it found only four of the 15: certification at home, the
+recorded keys and the lock marker in every seed, and closed tables in three. A fifth, the release of a used lease, only stalled
+it. The others need an applier that is behind at one particular instant. `LeaseRulesTest` therefore has one schedule for each
+rule, and runs it with and without that rule.
+
+Two rules were hard to break, because the code had them twice. Each request waited again for the grants of its earlier requests,
+which hid an early release; that wait is gone. The agent also refuses a request with another epoch than its attempt, which
+stays, so the injected fault disables both checks.
+
+## Wrong guess
+
+I first exempted an access by setting its `stableSinceVersion` to the maximum. Released logs already contain that value, with a
+weaker meaning for exclusive accesses, so their verdicts would have changed on replay. The certifier now omits locked tables from
+the check instead.
