@@ -1,4 +1,4 @@
-# A change of a key to an equal value misses a concurrent reference (open)
+# A change of a key to an equal value misses a concurrent reference
 
 Found by a model that compared schedules of two sessions with one server.
 
@@ -16,6 +16,7 @@ raises no error. On one server the insertion waits for the key change. The value
 **Cause.** PostgreSQL treats a referenced key as changed if its bytes differ. `ConflictKeyBuilder.addKeys` takes a
 constraint key only if the hashes differ or the key is lossy, and equal numbers must have equal hashes.
 
-**Option, not built.** Also take a referenceable key if the bytes of its fields differ.
+**Fix.** An update also takes each referenceable key whose fields differ in the row image. That covers `-0`, intervals, `jsonb`,
+`bpchar` and arrays too. Taking all referenceable keys after a change of any of them would have aborted references to an unchanged key.
 
-**Test.** The expected failure `sql_outcomes_differ_from_one_server.py`.
+**Test.** `ConflictKeyTest.changeOfAKeyToAnEqualValueExcludesNewReferences`.

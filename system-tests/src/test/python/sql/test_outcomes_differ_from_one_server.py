@@ -27,7 +27,7 @@ CREATE FUNCTION double_value(int) RETURNS int LANGUAGE sql IMMUTABLE RETURN $1 *
 
 
 def check_equal_key_change(cluster):
-    """A key changes from 3 to 3.00 while a new reference commits. ConflictKeyBuilder takes no key for equal hashes."""
+    """A key changes from 3 to 3.00 while a new reference commits."""
     with contextlib.closing(cluster.connect_with_retry(replica=1)) as connection:
         retry_transaction(connection, "BEGIN;  UPDATE prices SET amount = 3.00")
         cluster.retry_transaction("INSERT INTO seats SELECT 1, amount FROM prices", replica=2)
@@ -77,7 +77,7 @@ def check_unrelated_cast(cluster):
     return None
 
 
-@known_issue(r"((key 3\.00 has the reference 3|lastval survived DROP SEQUENCE"
+@known_issue(r"((lastval survived DROP SEQUENCE"
              r"|pipelined (LOCK|DECLARE) got 25P01|CREATE INDEX got 0A000 for the cast)(; )?)+$")
 def test_outcomes_differ_from_one_server():
     bin_directory = os.environ.get("LAZYREP_POSTGRES_BIN")

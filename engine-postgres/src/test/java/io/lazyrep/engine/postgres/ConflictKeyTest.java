@@ -61,6 +61,29 @@ class ConflictKeyTest {
     assertThat(PAIR.queryRows("SELECT total FROM t")).containsExactly("1");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          numeric   | 3          | 3.00
+          float8    | 0          | -0
+          bpchar    | a          | 'a  '
+          interval  | 1 day      | 24 hours
+          jsonb     | {"a": 1.0} | {"a": 1}
+          numeric[] | {1.0}      | {1}
+          """)
+  void changeOfAKeyToAnEqualValueExcludesNewReferences(
+      String type, String value, String equalValue) {
+    PAIR.commit(
+        "CREATE TABLE t (id " + type + " PRIMARY KEY, code int UNIQUE)",
+        "CREATE TABLE child (id " + type + " REFERENCES t ON UPDATE CASCADE)",
+        "INSERT INTO t VALUES ('%s')".formatted(value));
+    String reference = "INSERT INTO child VALUES ('%s')".formatted(value);
+    assertConflict("UPDATE t SET id = '%s'".formatted(equalValue), reference);
+    assertNoConflict("UPDATE t SET id = '%s'".formatted(value), reference);
+  }
+
   @Test
   void expressionPartialAndNullableIndexes() {
     PAIR.commit(

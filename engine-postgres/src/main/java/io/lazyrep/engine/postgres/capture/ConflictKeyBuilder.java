@@ -9,6 +9,7 @@ import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.catalog.TableKeys.KeyDefinition;
+import io.lazyrep.engine.postgres.catalog.TableKeys.ReferenceableKey;
 import io.lazyrep.engine.postgres.changes.CaptureErrors;
 import io.lazyrep.engine.postgres.changes.RowImage;
 import io.lazyrep.engine.postgres.changes.Step;
@@ -374,14 +375,25 @@ final class ConflictKeyBuilder {
         added.ifPresent(access.exclusiveKeys::add);
       }
     }
+    if (oldImage != null && newImage != null) {
+      // PostgreSQL compares the bytes of a referenced key, so 3 to 3.00 fires ON UPDATE actions.
+      RowImage oldRow = RowImage.parse(oldImage, table.hasTextImages(), table.columns().size());
+      RowImage newRow = RowImage.parse(newImage, table.hasTextImages(), table.columns().size());
+      for (ReferenceableKey referenceable : table.keys().referenceableKeys()) {
+        int[] fields = referenceable.imageFields();
+        if (!oldRow.selectFields(fields).equals(newRow.selectFields(fields))) {
+          hashKey(referenceable.key(), oldRecord).ifPresent(access.exclusiveKeys::add);
+        }
+      }
+    }
   }
 
   /** Returns false if the row has no such key. */
   private static boolean addReferenceableKeys(
       Table table, @Nullable RowImage record, LongOpenHashSet keys) {
     boolean hasKey = false;
-    for (KeyDefinition key : table.keys().referenceableKeys()) {
-      OptionalLong hash = hashKey(key, record);
+    for (ReferenceableKey referenceable : table.keys().referenceableKeys()) {
+      OptionalLong hash = hashKey(referenceable.key(), record);
       hash.ifPresent(keys::add);
       hasKey |= hash.isPresent();
     }

@@ -183,14 +183,16 @@ final class TableBuilder {
     long rowSeed = Hashing.hash(0, relation.name().toSql());
     KeyDefinition rowKey = null;
     List<KeyDefinition> constraintKeys = new ArrayList<>();
-    List<KeyDefinition> referenceableKeys = new ArrayList<>();
+    List<TableKeys.ReferenceableKey> referenceableKeys = new ArrayList<>();
     for (List<IndexColumn> columns : indexes) {
       Index index = columns.get(0).index();
       List<Integer> numbers = columns.stream().map(IndexColumn::number).toList();
       KeyDefinition key = buildKey(rootName, columns, numbers, index.areNullsDistinct(), isDerived);
       constraintKeys.add(key);
       if (index.isUnique() && index.predicate() == null && !numbers.contains(0)) {
-        referenceableKeys.add(key);
+        referenceableKeys.add(
+            new TableKeys.ReferenceableKey(
+                key, numbers.stream().mapToInt(this::getField).toArray()));
       }
       if (columns.equals(identityIndex)) {
         rowKey =

@@ -22,9 +22,16 @@ public record TableKeys(
     long rowSeed,
     @Nullable KeyDefinition rowKey,
     List<KeyDefinition> constraintKeys,
-    List<KeyDefinition> referenceableKeys,
+    List<ReferenceableKey> referenceableKeys,
     List<KeyDefinition> referenceKeys,
     List<ScopeKey> scopeKeys) {
+
+  /**
+   * A constraint key that a foreign key can reference.
+   *
+   * @param imageFields the fields of the row image that hold its columns
+   */
+  public record ReferenceableKey(KeyDefinition key, int[] imageFields) {}
 
   /**
    * One key of a row.
