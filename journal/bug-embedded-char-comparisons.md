@@ -19,8 +19,9 @@ The rule alone was not enough. About 14,000 generated conditions, compared with 
 | `c = $1 AND v = $1`, a join on `v IN (c, d)` | The `varchar` column is cast, because its index missed values with trailing spaces. |
 | `c` in a list of an outer query's `text` columns; `varchar` in a list of `char` expressions or rows | `0A000` |
 
-**Not fixed.** `v IN ($1, 'z') AND c = $1`, with one untyped parameter that has a trailing space, still differs. Restoring
-the parameter's type did not help, probably because H2 optimizes the comparison again.
+**A later fix.** `v IN ($1, 'z') AND c = $1`, with one untyped parameter that has a trailing space, differed too. Restoring
+the parameter's type did not help, probably because H2 optimizes the comparison again. The parameter is now cast to `char`
+in that comparison, so H2 has no bare parameter to retype.
 
 **Cost.** The refusals also apply to values without trailing spaces. `id = (SELECT $1)` with an untyped parameter and an
 integer column gets `42883`, as in PostgreSQL.

@@ -164,11 +164,16 @@ final class TypeResolver {
       }
     }
     Operand first = operands.get(0);
+    TypeInfo charType = TypeInfo.getTypeInfo(Value.CHAR, PgType.UNLIMITED_LENGTH, 0, null);
     if (hasCharParameter
         || (isList && isTypedVarchar(first) && first.getExpression() instanceof ExpressionColumn)) {
       // H2 would look up the value, without its trailing spaces, in an index of a varchar column.
-      TypeInfo charType = TypeInfo.getTypeInfo(Value.CHAR, PgType.UNLIMITED_LENGTH, 0, null);
       varchars.forEach(varchar -> castOperand(varchar, charType));
+    } else {
+      // H2 would give a bare parameter the column's type, in its other uses too.
+      varchars.stream()
+          .filter(varchar -> varchar.getExpression() instanceof Parameter)
+          .forEach(parameter -> castOperand(parameter, charType));
     }
   }
 
