@@ -12,6 +12,11 @@ DDL, but role commands, `nextval` and `lo_create` fire none. Roles belong to the
 | `SET role = pg_read_all_data` | `CREATE ROLE` and `nextval` get `42501`, but `lo_create` succeeds. A superuser's query of a table with row security silently returns no rows, which is worse. |
 | `ALLOW_CONNECTIONS false` | Nobody can read the source, also not the final comparison. `CREATE ROLE` still succeeds in the database `postgres`. |
 
+**Why no fix exists.** The import has only SQL in the source. Roles are shared by all databases of that server, and a command on them
+runs no user code: it fires no trigger, and ends the same in any database. The server must stay writable for its other databases, so
+`CREATE ROLE` must stay possible. `nextval` and `lo_create` check only privileges, which a superuser bypasses, and the read-only mode,
+which the client has overridden. The one remaining barrier, `ALLOW_CONNECTIONS false`, takes away the readable source that a user needs to check the move.
+
 **Partial fix.** The final comparison reports roles and large objects that were changed before it ends, and exits with 1.
 It already did so for sequences.
 

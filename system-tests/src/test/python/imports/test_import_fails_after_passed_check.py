@@ -1,20 +1,15 @@
-"""`import --check` accepts sources that `import` can never load.
+"""`import` loads sources on which pg_restore fails.
 
-Triggers, of which each one suffices: - generated_column: its function calls another function without a schema. The same
-  holds for a CHECK or an index. - view_function: a materialized view calls a function that names a table without a
-  schema. - row_security: row security applies to the owner of a materialized view. - statistics: the expression of a
-  statistics object fails for a row.
-Expected: the import succeeds, or the check refuses the source.
-Actual: the check exits with 0, and the import with 1 after it has dumped all rows.
-Cause: the check restores no rows. pg_restore loads them with an empty search_path and row_security = off, and
-  activate-import.sql ends with an ANALYZE whose error is fatal.
+Triggers: the function of a generated column, a CHECK or a materialized view has unqualified names. Row security applies
+  to the owner of a materialized view. The expression of a statistics object fails for a row.
+Former cause: pg_restore loads rows with an empty search_path and without row security, and an error of the final
+  ANALYZE was fatal.
 """
 
 import pytest
 
-from support.cluster import Cluster
 from support.imports import Source, run_import
-from support.known_issues import known_issue
+from support.replicas import check_replicas
 
 
 def build_schemas():
@@ -23,7 +18,8 @@ def build_schemas():
             CREATE EXTENSION unaccent;
             CREATE FUNCTION normalize_name(text) RETURNS text LANGUAGE plpgsql IMMUTABLE
             AS 'BEGIN RETURN lower(unaccent($1)); END';
-            CREATE TABLE artists (name text, search_key text GENERATED ALWAYS AS (normalize_name(name)) STORED);
+            CREATE TABLE artists (name text, search_key text GENERATED ALWAYS AS (normalize_name(name)) STORED,
+                CHECK (normalize_name(name) <> ''));
             INSERT INTO artists VALUES ('Blur');""",
         view_function="""
             CREATE TABLE seats (id int PRIMARY KEY);
@@ -40,13 +36,13 @@ def build_schemas():
             INSERT INTO codes VALUES ('x');""")
 
 
-@known_issue(r"the import failed after a passed check: function unaccent\(text\) does not exist")
-def test_import_fails_after_passed_check():
-    with Cluster(replicas=1, dispatchers=1) as cluster, Source(cluster) as source:
+@pytest.mark.cluster(dispatchers=1)
+def test_import_fails_after_passed_check(cluster):
+    with Source(cluster) as source:
         source.execute("".join(build_schemas().values()))
         exit_code, output = run_import(cluster, source)
-    if exit_code == 0 or "cannot be replicated:" in output:
-        return
-    if "Everything else can be replicated" not in output or "ERROR:" not in output:
-        raise RuntimeError(output)
-    pytest.fail(f"the import failed after a passed check: {output.partition('ERROR:')[2].splitlines()[0].strip()}")
+    assert exit_code == 0, output
+    cluster.retry_transaction("INSERT INTO artists VALUES ('Oasis')")
+    check_replicas(cluster, "SELECT search_key FROM artists ORDER BY 1", [("blur",), ("oasis",)])
+    check_replicas(cluster, "SELECT (TABLE summary), (SELECT count(*) FROM report), proconfig FROM pg_proc "
+                   "WHERE proname = 'normalize_name'", [(0, 0, None)])

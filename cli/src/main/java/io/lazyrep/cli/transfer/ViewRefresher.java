@@ -37,7 +37,7 @@ record ViewRefresher(
     Predicate<String> isUnpopulated = view -> ViewVersions.UNPOPULATED.equals(current.get(view));
     // The unpopulated views come last, because another view can have read them before.
     List<String> views =
-        database.listMaterializedViews().stream()
+        database.getMaterializedViews().listViews().stream()
             .filter(view -> !Objects.equals(current.get(view), imported.get(view)))
             .sorted(Comparator.comparing(isUnpopulated::test))
             .toList();
@@ -58,7 +58,7 @@ record ViewRefresher(
   private void refreshWithInputs(String view, Set<String> staleViews) throws IOException {
     boolean isStale = staleViews.remove(view);
     while (isStale) {
-      List<String> inputs = database.refreshView(view);
+      List<String> inputs = database.getMaterializedViews().refreshView(view);
       isStale = inputs.stream().anyMatch(staleViews::contains);
       for (String input : inputs) {
         refreshWithInputs(input, staleViews);

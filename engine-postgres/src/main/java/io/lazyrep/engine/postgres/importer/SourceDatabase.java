@@ -209,6 +209,20 @@ public final class SourceDatabase implements AutoCloseable {
             .formatted(formatTextArray(tables)));
   }
 
+  /**
+   * Returns the SQL names of the populated materialized views among {@code tags}, which have a
+   * schema, a name and an owner, as pg_restore lists them.
+   */
+  Set<String> listPopulatedViews(List<String> tags) throws IOException {
+    return Set.copyOf(
+        session.queryColumn(
+            """
+            SELECT c.oid::regclass::text FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+            WHERE relkind = 'm' AND relispopulated AND EXISTS (SELECT FROM unnest(%s) tag
+              WHERE starts_with(tag, translate(nspname || ' ' || relname || ' ', chr(10) || chr(13), '  ')))"""
+                .formatted(formatTextArray(tags))));
+  }
+
   /** Returns "" if the owner does not inherit from pg_database_owner, which version 13 lacks. */
   String fetchInheritingOwnerName() throws IOException {
     return session

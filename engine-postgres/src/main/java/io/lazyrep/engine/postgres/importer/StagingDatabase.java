@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Writes directly to the running server of an engine that belongs to no replica, and whose image
@@ -36,6 +37,10 @@ public final class StagingDatabase {
 
   /** An entry for privileges. It ends with the schema, the tag and the owner. */
   private static final Pattern PRIVILEGE_ENTRY = Pattern.compile("\\d+; \\d+ \\d+ ACL (.*)");
+
+  /** The refresh of a materialized view. It ends with the schema, the name and the owner. */
+  private static final Pattern VIEW_DATA_ENTRY =
+      Pattern.compile("\\d+; \\d+ \\d+ MATERIALIZED VIEW DATA (.*)");
 
   private static final Pattern IMPORT_TRIGGER_ENTRY =
       Pattern.compile(
@@ -167,8 +172,7 @@ public final class StagingDatabase {
       throws IOException {
     List<String> arguments = createTables(source, archive);
     restoreSections(arguments, "--section=data", "--section=post-data", "--jobs=" + jobCount);
-    copyOwnerPrivileges(source.fetchInheritingOwnerName());
-    rewriteNotifyStatements();
+    finishRestore(source.fetchInheritingOwnerName(), listPopulatedViews(source, archive));
   }
 
   /** Like the other overload, for an {@code archive} without rows. It releases the snapshot. */
@@ -176,11 +180,33 @@ public final class StagingDatabase {
       throws IOException {
     List<String> arguments = createTables(source, archive);
     String sourceOwner = source.fetchInheritingOwnerName();
+    Set<String> populatedViews = listPopulatedViews(source, archive);
     source.releaseSnapshot();
     rows.loadTables(programs, jobCount);
     restoreSections(arguments, "--section=post-data", "--jobs=" + jobCount);
+    finishRestore(sourceOwner, populatedViews);
+  }
+
+  private void finishRestore(String sourceOwner, Set<String> populatedViews) throws IOException {
+    executeScript(PsqlSession.readScript("unpin-search-path.sql"));
     copyOwnerPrivileges(sourceOwner);
+    getMaterializedViews().populateViews(populatedViews);
     rewriteNotifyStatements();
+  }
+
+  /** Omits the materialized views whose rows {@code archive} excludes. */
+  private Set<String> listPopulatedViews(SourceDatabase source, Path archive) throws IOException {
+    List<String> tags =
+        listEntries(archive)
+            .map(VIEW_DATA_ENTRY::matcher)
+            .filter(Matcher::matches)
+            .map(entry -> entry.group(1))
+            .toList();
+    return source.listPopulatedViews(tags);
+  }
+
+  private Stream<String> listEntries(Path archive) throws IOException {
+    return programs.runSuccessfully("pg_restore", List.of("--list", archive.toString())).lines();
   }
 
   private void copyOwnerPrivileges(String sourceOwner) throws IOException {
@@ -202,6 +228,7 @@ public final class StagingDatabase {
         FROM lazyrep_internal.user_relations JOIN pg_class c USING (oid)
         WHERE c.relkind = 'r' AND coalesce(reloptions::text, '') !~ 'fillfactor=' AND %1$d < 100 \\gexec"""
             .formatted(fillfactor));
+    executeScript(PsqlSession.readScript("pin-search-path.sql"));
     return arguments;
   }
 
@@ -210,35 +237,8 @@ public final class StagingDatabase {
     return listRelations('r');
   }
 
-  /** Returns their SQL names. A view follows those that its query names. */
-  public List<String> listMaterializedViews() throws IOException {
-    try (PsqlSession session = new PsqlSession(programs)) {
-      return session.queryColumn(
-          """
-          WITH RECURSIVE inputs (view_id, input_id) AS (
-            SELECT oid, oid FROM lazyrep_internal.user_relations WHERE relkind = 'm'
-            UNION SELECT view_id, refobjid FROM inputs JOIN pg_rewrite r ON ev_class = input_id AND ev_type = '1'
-              JOIN pg_depend ON classid = r.tableoid AND objid = r.oid AND refclassid = 'pg_class'::regclass)
-          SELECT view_id::regclass::text FROM inputs GROUP BY view_id ORDER BY count(*), inputs.view_id""");
-    }
-  }
-
-  /**
-   * Runs the query of {@code view} with the database's defaults, and captures nothing. Returns the
-   * SQL names of the materialized views that it has locked, including those that a function reads.
-   */
-  public List<String> refreshView(String view) throws IOException {
-    try (PsqlSession session = new PsqlSession(programs)) {
-      session.executeScript(
-          "BEGIN; SELECT %s AS view_name \\gset\n%s"
-              .formatted(SqlText.quoteLiteral(view), PsqlSession.readScript("refresh-view.sql")));
-      session.executeScript(PsqlSession.formatSettings());
-      List<String> inputs =
-          session.queryColumn(
-              "SELECT oid::regclass::text FROM pg_class WHERE relkind = 'm' AND oid IN (SELECT relation FROM pg_locks)");
-      session.executeScript("COMMIT");
-      return inputs;
-    }
+  public MaterializedViews getMaterializedViews() {
+    return new MaterializedViews(programs);
   }
 
   public SequenceStates readSequences() throws IOException {
@@ -324,9 +324,7 @@ public final class StagingDatabase {
     List<String> omittedExtensions = listOmittedExtensions(source);
     List<String> omittedTags = source.listPrivilegeTags(omittedExtensions);
     List<String> entries =
-        programs
-            .runSuccessfully("pg_restore", List.of("--list", archive.toString()))
-            .lines()
+        listEntries(archive)
             .filter(entry -> !isOmitted(entry, omittedExtensions, omittedTags))
             .toList();
     Path list = Files.write(archive.resolveSibling(archive.getFileName() + ".list"), entries);
@@ -339,6 +337,7 @@ public final class StagingDatabase {
     return (extension.matches() && extensions.contains(extension.group(1)))
         || (privileges.matches()
             && tags.stream().anyMatch(tag -> privileges.group(1).startsWith(tag + " ")))
+        || VIEW_DATA_ENTRY.matcher(entry).matches()
         || IMPORT_TRIGGER_ENTRY.matcher(entry).matches();
   }
 
