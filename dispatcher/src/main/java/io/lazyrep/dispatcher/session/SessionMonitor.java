@@ -12,7 +12,6 @@ import io.lazyrep.dispatcher.statement.TrackedSetting;
 import io.lazyrep.dispatcher.transaction.LockLimits;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -199,8 +198,10 @@ final class SessionMonitor {
     return nanos == NEVER ? 0 : nanos / 1000 + clockOffsetMicros;
   }
 
-  /** A byte that is not UTF-8 becomes the replacement character. */
-  private static String decodeText(String bytes) {
-    return new String(bytes.getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8);
+  /** Omits the incomplete character that a truncation can leave at the end of {@code bytes}. */
+  private String decodeText(String bytes) {
+    String text =
+        new ClientEncoding(context.getParameters().get("client_encoding")).decodeText(bytes);
+    return text.endsWith("\ufffd") ? text.substring(0, text.length() - 1) : text;
   }
 }
