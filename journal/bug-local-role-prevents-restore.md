@@ -24,6 +24,4 @@ on the server. A role that is created after the snapshot of the transaction that
 
 **Test.** `operator_grant_to_local_role_prevents_restore.py`.
 
-**Expected failure.** `operator_local_privilege_prevents_restore.py`. No fix
-was built. A server cannot tell a local privilege from a logged one, so it cannot refuse the DDL. Logging the privileges of the
-command's role would give it rights on every server that the operator granted on one.
+Old logs and local privileges have [their own fix](local-roles.md).

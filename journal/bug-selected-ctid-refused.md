@@ -14,9 +14,7 @@ parse, and missed fields and domains.
 **Cost (reasoned).** A routine cannot keep a selected `ctid` in a text variable and convert it back. A top-level cast calls a
 PL/pgSQL function, and a top-level `INSERT` of a text into a `tid` column no longer needs a cast.
 
-**Open.** A literal in dynamic SQL passes through no cast: `isolation_stored_ctid_in_dynamic_sql.py` is an expected failure.
-The trace of dynamic SQL shows that literal, but not its source, so a refusal would also fail `format('... ctid = %L', r.ctid)`.
-[Telling them apart failed](bug-stored-ctid-in-other-types.md).
+Dynamic SQL has [its own fix](bug-stored-ctid-in-other-types.md).
 
 **Tests.** `isolation_selected_ctid_refused_in_routine.py`, and `IndirectValuesTest.acceptsOnlyValuesOfCtidInEachFormOfAssignment`,
 which runs the forms of the deleted analysis's unit test on a cluster.

@@ -1,29 +1,33 @@
-"""DDL that needs a membership of only one server commits, and the backup then does not restore.
+"""DDL that needs a membership of only one server gets 0A000, so the backup restores.
 
 Trigger: the operator grants a membership directly on an attached server, and the member uses it for DDL through a
   dispatcher.
-Expected: the DDL is refused, or `restore` succeeds.
-Cause: the trial apply runs on the origin, which has the membership. The log does not grant it.
+Expected: the DDL is refused until the membership is granted through a dispatcher, and `restore` succeeds.
+Former cause: the trial apply runs on the origin, which has the membership. The log does not grant it.
 """
 
 import pytest
 
 from support.attached_server import attach_server
 from support.cluster import Cluster
-from support.known_issues import known_issue
+from support.sql import find_error
 from support.replicas import execute_on_server
 
 GRANT = "GRANT migrators TO deployer"
+CREATE_TABLE = "CREATE TABLE shop.sales (id int PRIMARY KEY)"
 
 
-@known_issue("restore exited with 1: .*42501: permission denied for schema shop")
 @pytest.mark.cluster(replicas=1, dispatchers=1)
 def test_local_privilege_prevents_restore(cluster):
     with attach_server(cluster, {}):
         cluster.retry_transaction("CREATE ROLE migrators; CREATE ROLE deployer LOGIN PASSWORD 'deploy'")
         cluster.retry_transaction("CREATE SCHEMA shop; GRANT ALL ON SCHEMA shop TO migrators")
         execute_on_server(cluster, "replica-1", f"SET TRANSACTION READ WRITE; {GRANT}; COMMIT")
-        cluster.retry_transaction("CREATE TABLE shop.sales (id int PRIMARY KEY)", user="deployer", password="deploy")
+        error = find_error(cluster.connect_with_retry(user="deployer", password="deploy"), CREATE_TABLE)
+        assert str(error).startswith("0A000 a schema change cannot use the membership of deployer in migrators")
+        execute_on_server(cluster, "replica-1", "SET TRANSACTION READ WRITE; REVOKE migrators FROM deployer; COMMIT")
+        cluster.retry_transaction(GRANT)
+        cluster.retry_transaction(CREATE_TABLE, user="deployer", password="deploy")
         backup_directory = f"{cluster.work_directory}/backup"
         cluster.run_command("backup", "--to", backup_directory)
         with Cluster(replicas=1, dispatchers=1) as target:

@@ -1,8 +1,8 @@
-"""A restored cluster accepts the login of a role that existed only on one attached server.
+"""A restored cluster refuses the login of a role that existed only on one attached server.
 
 Promise: a role that is created directly on a server is not replicated (docs/operations.md).
 Trigger: a base backup is taken while the server has the role. The operator drops the role before `backup`.
-Cause: the base backup is a physical image, and the log lacks the local DROP ROLE.
+Former cause: the base backup is a physical image, and the log lacks the local DROP ROLE.
 """
 
 import psycopg2
@@ -11,7 +11,6 @@ import pytest
 from support.attached_server import attach_server
 from support.backups import BACKUP_SETTINGS, grow_log, has_base_backup
 from support.cluster import PASSWORD, Cluster
-from support.known_issues import known_issue
 from support.replicas import execute_on_server
 from support.waiting import wait_for_result
 
@@ -22,7 +21,6 @@ def change_local_role(cluster, statement):
     execute_on_server(cluster, "replica-1", f"SET TRANSACTION READ WRITE; {statement}; COMMIT")
 
 
-@known_issue("the restored cluster accepted the login of monitor")
 @pytest.mark.cluster(replicas=1, dispatchers=1, settings=SETTINGS | BACKUP_SETTINGS)
 def test_restore_keeps_local_login(cluster):
     backup_directory = f"{cluster.work_directory}/backup"

@@ -3,15 +3,13 @@
 Trigger: a ctid is stored in a text column on one replica. A routine that also selects a ctid formats it as a literal of
   a DELETE, and runs on another replica.
 Expected: the routine deletes the row whose ctid was stored, or a statement gets 0A000.
-Actual: it deletes another row.
-Cause: a literal passes through no cast of row-addresses.sql, and looks like one from a selected ctid.
+Former cause: a literal passes through no cast of row-addresses.sql. See AddressSplices.java.
 """
 
 import contextlib
 
 import pytest
 
-from support.known_issues import known_issue
 from support.sql import try_execute
 
 SCHEMA = """
@@ -27,7 +25,6 @@ SCHEMA = """
 """
 
 
-@known_issue(r"the bookmark of seat 1 deleted \[.*\]")
 @pytest.mark.cluster(dispatchers=1)
 def test_stored_ctid_in_dynamic_sql(cluster):
     # The origin rolls a transaction back before it applies it, so its tuple ids differ.

@@ -149,6 +149,66 @@ class IndirectValuesTest {
   }
 
   @Test
+  void splicesOnlySelectedRowAddressesIntoDynamicSql() throws Exception {
+    try (WireSessionPair sessions = openSessions("lockers", "id int, label text");
+        WireSession session = openClusterSession()) {
+      String block =
+          "DO $$DECLARE r record; target tid; targets tid[]; template text; BEGIN"
+              + " SELECT ctid, ctid AS row_id, label INTO r FROM lockers; target := r.ctid;"
+              + " targets := ARRAY[target]; %s; END$$";
+      for (String form :
+          List.of(
+              "EXECUTE format('DELETE FROM %I WHERE ctid = %L', 'lockers', @)",
+              "EXECUTE format('DELETE FROM %2$I WHERE id > 0 AND ctid IN (''%1$s'')', @, 'lockers')",
+              "EXECUTE format('DELETE FROM lockers l WHERE %L = l.ctid', @::text)",
+              "EXECUTE 'DELETE FROM lockers WHERE ctid = ' || quote_literal(@) || ' AND id > 0'",
+              "EXECUTE 'DELETE FROM lockers WHERE ctid = ''' || @ || ''''",
+              "EXECUTE 'DELETE FROM lockers WHERE ' || quote_literal(@) || ' = ctid'",
+              "EXECUTE concat('DELETE FROM lockers WHERE ctid = ', quote_literal(@))",
+              "template := 'DELETE FROM lockers WHERE ctid = %L'; EXECUTE format(template, @)")) {
+        for (String value : List.of("r.ctid", "r.row_id", "target", "targets[1]")) {
+          sessions.run("INSERT INTO lockers VALUES (1, NULL)");
+          sessions.run(block.formatted(form.replace("@", value)));
+          assertThat(sessions.run("SELECT count(*) FROM lockers")).as(form).contains("D 0");
+        }
+        assertRefused(run(session, block.formatted(form.replace("@", "r.label"))));
+      }
+    }
+  }
+
+  @Test
+  void refusesRowAddressFromADocumentOrAUserDefinedType() throws Exception {
+    try (WireSessionPair sessions = openSessions("hooks", "id int");
+        WireSession session = openClusterSession()) {
+      for (String sql :
+          List.of(
+              "CREATE EXTENSION IF NOT EXISTS citext",
+              "CREATE TYPE position_pair AS (page int, line int)",
+              "CREATE TYPE hook_reference AS (address tid)",
+              "CREATE DOMAIN hook_address AS tid",
+              "CREATE TABLE marks (word citext, pair position_pair, document jsonb)",
+              "INSERT INTO hooks VALUES (1)",
+              "INSERT INTO marks SELECT ctid::text, ctid::text::position_pair, to_jsonb(h)"
+                  + " FROM (SELECT ctid, ctid AS address FROM hooks) h")) {
+        assertThat(run(session, sql)).as(sql).noneMatch(message -> message.startsWith("E"));
+      }
+      String block =
+          "DO $$DECLARE target tid; BEGIN PERFORM ctid FROM hooks; SELECT %s INTO target;"
+              + " DELETE FROM hooks WHERE ctid = target; END$$";
+      for (String source :
+          List.of(
+              "word FROM marks",
+              "pair FROM marks",
+              "address FROM marks, jsonb_to_record(document) AS r (address tid)",
+              "address FROM marks, jsonb_to_record(document) AS r (address hook_address)",
+              "address FROM marks, jsonb_populate_record(NULL::hook_reference, document)")) {
+        assertRefused(run(session, block.formatted(source)));
+      }
+      sessions.run(block.formatted("ctid FROM hooks, jsonb_to_record('{}') AS r (id int)"));
+    }
+  }
+
+  @Test
   void acceptsOnlyValuesOfCtidInEachFormOfAssignment() throws Exception {
     List<String> forms =
         List.of(

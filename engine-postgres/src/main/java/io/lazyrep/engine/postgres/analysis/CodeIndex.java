@@ -78,6 +78,9 @@ public final class CodeIndex {
       SELECT proname::text, concat(
         CASE WHEN lanname NOT IN ('sql', 'plpgsql') THEN 'EXCEPTION WHEN OTHERS; CURSOR; LOCK;' END,
         CASE WHEN proconfig::text ~ '[{,"]lock_timeout=' THEN 'lock_timeout;' END,
+        (SELECT string_agg(format('%I tid;', name), ' ')
+          FROM unnest(proargnames, coalesce(proallargtypes, proargtypes::oid[])) arguments (name, type_id)
+          WHERE name <> '' AND type_id IN ('tid'::regtype, 'tid[]'::regtype)),
         coalesce(pg_get_function_sqlbody(p.oid), prosrc)), prokind = 'f', false
       FROM pg_proc p JOIN pg_language l ON l.oid = prolang
       WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal')
@@ -98,6 +101,12 @@ public final class CodeIndex {
       FROM pg_rewrite r,
         LATERAL (SELECT relname FROM lazyrep_internal.user_relations WHERE oid = ev_class OFFSET 0) v
       WHERE r.oid >= 16384
+      UNION ALL
+      -- A column of a document can have such a type.
+      SELECT typname::text, '(address tid)', false, false FROM pg_type
+      WHERE oid >= 16384 AND CASE WHEN typtype = 'd' OR (typtype = 'c' AND EXISTS (
+          SELECT FROM pg_class c WHERE c.oid = typrelid AND relkind = 'c'))
+        THEN lazyrep_internal.contains_address(oid) END
       UNION ALL
       -- OFFSET keeps the search away from the agent's functions, on which every table depends.
       SELECT '', quote_ident(proname), false, false FROM (
@@ -259,6 +268,9 @@ public final class CodeIndex {
     sequenceOids.addAll(implicitCode.listSequenceOids());
     boolean hasForeignAddress =
         search.traits.contains(CodeWords.Trait.MAKES_ADDRESS)
+            || (search.traits.contains(CodeWords.Trait.SPLICES_ADDRESS) && search.hasDynamicSql())
+            || (search.traits.contains(CodeWords.Trait.PARSES_DOCUMENT)
+                && search.traits.contains(CodeWords.Trait.DECLARES_ADDRESS_COLUMN))
             || (search.traits.contains(CodeWords.Trait.COMPARES_ADDRESS)
                 && !search.traits.contains(CodeWords.Trait.SELECTS_ADDRESS));
     boolean mayWrite = search.traits.contains(CodeWords.Trait.HAS_DML) || search.hasDynamicSql();

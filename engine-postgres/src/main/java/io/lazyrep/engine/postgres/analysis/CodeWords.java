@@ -24,6 +24,12 @@ final class CodeWords {
      * text. row-addresses.sql refuses the other conversions when they run.
      */
     MAKES_ADDRESS,
+    /** A string compares {@code ctid} with a spliced value that need not be a selected one. */
+    SPLICES_ADDRESS,
+    /** It calls a function that builds typed columns from the text in a JSON or XML document. */
+    PARSES_DOCUMENT,
+    /** It can declare a column of such a function as {@code tid}. */
+    DECLARES_ADDRESS_COLUMN,
     /** It looks a row up by its {@code ctid}. */
     COMPARES_ADDRESS,
     /** It has a {@code ctid} in any other position, which can supply the value of a comparison. */
@@ -52,6 +58,9 @@ final class CodeWords {
   private static final Set<String> LOCK_TIMEOUT_CONDITIONS =
       Set.of("others", "lock_not_available", "object_not_in_prerequisite_state", "sqlstate");
 
+  /** What precedes the name in a column definition list. */
+  private static final Set<String> COLUMN_LIST_WORDS = Set.of("(", ",", "columns", ".");
+
   private static final Set<String> COMPARISONS = Set.of("=", "in");
   private static final Set<String> CONDITION_WORDS = Set.of("where", "on", "and", "or");
 
@@ -70,7 +79,7 @@ final class CodeWords {
         List<Token> tokens = SqlLexer.tokenize(text, remainingCount);
         remainingCount -= tokens.size();
         for (int index = 0; index < tokens.size(); index++) {
-          addToken(tokens, index);
+          addToken(text, tokens, index);
         }
       }
     }
@@ -113,7 +122,7 @@ final class CodeWords {
     return wordsOfStrings;
   }
 
-  private void addToken(List<Token> tokens, int index) {
+  private void addToken(String text, List<Token> tokens, int index) {
     Token token = tokens.get(index);
     String previous = getValue(tokens, index - 1);
     String next = getValue(tokens, index + 1);
@@ -124,6 +133,7 @@ final class CodeWords {
             && LOCK_TIMEOUT_CONDITIONS.contains(token.value()));
     if (token.type() == Token.Type.STRING) {
       addTrait(Trait.MAKES_ADDRESS, RowAddresses.occursIn(token.value()));
+      addTrait(Trait.SPLICES_ADDRESS, AddressSplices.hasForeignValue(text, tokens, index));
       if (previous.equals("(") && getValue(tokens, index - 2).equals("current_setting")) {
         settingNames.add(token.value().toLowerCase(Locale.ROOT));
       }
@@ -147,11 +157,30 @@ final class CodeWords {
         case "pg_sequences", "pg_sequence_last_value", "pg_get_sequence_data" ->
             traits.add(Trait.READS_ANY_SEQUENCE);
         case "last_value", "is_called" -> addTrait(Trait.NAMES_SEQUENCE_COLUMN, !next.equals("("));
-        case "tid" ->
-            addTrait(
-                Trait.MAKES_ADDRESS,
-                (previous.equals("::") && !next.equals("["))
-                    || (previous.equals("as") && next.equals(")")));
+        case "tid" -> {
+          addTrait(
+              Trait.MAKES_ADDRESS,
+              (previous.equals("::") && !next.equals("["))
+                  || (previous.equals("as") && next.equals(")")));
+          addTrait(
+              Trait.DECLARES_ADDRESS_COLUMN,
+              previous.equals("returning")
+                  || COLUMN_LIST_WORDS.contains(getValue(tokens, index - 2)));
+        }
+        case "json_to_record",
+            "jsonb_to_record",
+            "json_to_recordset",
+            "jsonb_to_recordset",
+            "json_populate_record",
+            "jsonb_populate_record",
+            "json_populate_recordset",
+            "jsonb_populate_recordset",
+            "populate_record",
+            "json_table",
+            "json_value",
+            "json_query",
+            "xmltable" ->
+            traits.add(Trait.PARSES_DOCUMENT);
         case "ctid" -> {
           traits.add(isLookup(tokens, index) ? Trait.COMPARES_ADDRESS : Trait.SELECTS_ADDRESS);
           addTrait(

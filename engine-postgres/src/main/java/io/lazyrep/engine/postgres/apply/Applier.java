@@ -96,6 +96,7 @@ public final class Applier {
       Connector connector,
       ClusterConfig cluster,
       MeterRegistry metrics) {
+    LocalRoles.enqueueConfiguration(connection, cluster);
     return connection
         .query(
             "SELECT version, hash FROM lazyrep_internal.applied_positions"
@@ -280,6 +281,16 @@ public final class Applier {
         .thenRun(() -> recordAppliedBatch(batch))
         .exceptionallyCompose(
             failure -> {
+              String missingRole = LocalRoles.findMissingRole(failure);
+              if (missingRole != null && batch.get(0).changesSchema()) {
+                return rollBack()
+                    .thenCompose(rolledBack -> LocalRoles.createRole(connection, missingRole))
+                    .thenCompose(
+                        isCreated ->
+                            isCreated
+                                ? applyWithinLockTable(batch)
+                                : CompletableFuture.failedFuture(failure));
+              }
               if (batch.size() == 1
                   || !(Futures.unwrap(failure) instanceof PostgresException error)
                   || !error.isLockTableFull()

@@ -8,7 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads what decides whether a role can log in. */
+/** Reads what decides whether a role can log in. A local role cannot, on any replica. */
 final class CredentialLookup {
   private static final String QUERY =
       """
@@ -16,6 +16,7 @@ final class CredentialLookup {
         (SELECT rolconnlimit FROM pg_roles r WHERE r.oid = pg_authid.oid)
       FROM pg_authid JOIN lazyrep_internal.role_keys USING (oid)
       WHERE convert_to(rolname, 'UTF8') = $1 AND rolcanlogin AND NOT rolsuper
+        AND oid NOT IN (TABLE lazyrep_internal.local_roles)
         AND starts_with(rolpassword, 'SCRAM-SHA-256$')
         AND coalesce(rolvaliduntil > clock_timestamp(), true)
         AND has_database_privilege(oid, current_database(), 'CONNECT')

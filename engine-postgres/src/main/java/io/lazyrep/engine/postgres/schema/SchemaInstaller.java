@@ -29,6 +29,7 @@ public final class SchemaInstaller {
           "collations.sql",
           "capture.sql",
           "roles.sql",
+          "local-roles.sql",
           "pending-indexes.sql",
           "footprint.sql",
           "ddl-checks.sql",

@@ -37,4 +37,23 @@ WHERE datname = current_database() AND r.oid >= 16384 AND NOT pg_has_role(r.oid,
 SELECT lazyrep_internal.assign_role_key(rolname, NULL) FROM pg_authid
 WHERE oid >= 16384 AND oid NOT IN (SELECT datdba FROM pg_database);
 
-VACUUM (FREEZE, ANALYZE);
+-- Nothing that the import has created is local.
+DELETE FROM lazyrep_internal.role_origins;
+SELECT lazyrep_internal.record_origins();
+
+VACUUM FREEZE;
+
+-- The expression of an index or a statistics object can fail. One transaction for each table.
+DO $$
+DECLARE
+  table_id regclass;
+BEGIN
+  FOR table_id IN SELECT oid FROM pg_class WHERE relkind IN ('r', 'm', 'p') LOOP
+    BEGIN
+      EXECUTE format('ANALYZE %s', table_id);
+    EXCEPTION WHEN data_exception OR syntax_error_or_access_rule_violation OR plpgsql_error THEN
+      RAISE WARNING 'could not analyze %: %', table_id, SQLERRM;
+    END;
+    COMMIT;
+  END LOOP;
+END $$;

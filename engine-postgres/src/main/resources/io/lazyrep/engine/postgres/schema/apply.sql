@@ -448,6 +448,9 @@ BEGIN
     FROM (SELECT DISTINCT relowner FROM lazyrep_internal.user_relations WHERE oid = ANY (relation_ids)) owners;
     DELETE FROM lazyrep_internal.sequences s WHERE sequence_id = ANY (relation_ids)
         AND (SELECT true FROM pg_sequence WHERE seqrelid = s.sequence_id) IS NULL;
+    IF lazyrep_internal.may_have_written('pg_type') THEN
+        PERFORM lazyrep_internal.update_address_casts();
+    END IF;
     -- By its xmax, begin_bulk_copy notices a definition that is newer than its snapshot.
     UPDATE lazyrep_internal.applied_shared_objects SET objects = objects;
 END $$;
@@ -466,6 +469,7 @@ BEGIN
     END LOOP;
     PERFORM lazyrep_internal.prepare_runner(relowner)
     FROM (SELECT DISTINCT relowner FROM lazyrep_internal.user_relations) owners;
+    PERFORM lazyrep_internal.record_origins();
     PERFORM lazyrep_internal.encode_connection_limits();
     DELETE FROM lazyrep_internal.applied_shared_objects;
     INSERT INTO lazyrep_internal.applied_shared_objects

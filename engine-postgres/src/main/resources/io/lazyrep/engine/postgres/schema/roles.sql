@@ -22,6 +22,9 @@ RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     target pg_database := (SELECT d FROM pg_database d WHERE datname = current_database());
 BEGIN
+    PERFORM lazyrep_internal.record_origins();
+    DELETE FROM lazyrep_internal.role_origins WHERE (kind, role_id, detail) = ('database', grantee_id, grantor_id::oid::text)
+        AND privilege = 'CREATE';
     target.datacl := ARRAY(
         -- An item has the form grantee=privileges/grantor, and makeaclitem takes only one privilege.
         SELECT concat(left(item, -length(grantor_part) - 1), letters, grantor_part)::aclitem
@@ -77,54 +80,6 @@ LANGUAGE sql AS $$
     INSERT INTO lazyrep_internal.assigned_role_keys
     SELECT oid, coalesce(new_key, role_key) FROM lazyrep_internal.role_keys WHERE oid = quote_ident(role_name)::regrole
     ON CONFLICT (role_id) DO UPDATE SET role_key = excluded.role_key
-$$;
-
--- Those of the roles that source can name, and that may exist only on this server, because they have no
--- key from the log. Null if there is none.
-CREATE OR REPLACE FUNCTION lazyrep_internal.find_local_roles(source text, role_ids oid[], role_names name[])
-RETURNS name[] LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    RETURN (
-        WITH unkeyed AS MATERIALIZED (
-            SELECT role_name FROM unnest(role_ids, role_names) roles (id, role_name)
-            WHERE id >= 16384 AND id NOT IN (SELECT role_id FROM lazyrep_internal.assigned_role_keys
-                UNION ALL SELECT datdba FROM pg_database WHERE datname = current_database()))
-        SELECT array_agg(role_name) FROM unkeyed
-        WHERE source ~* 'u&"' OR lazyrep_internal.list_words(role_name) <@ (SELECT lazyrep_internal.list_words(source)));
-END $$;
-
--- Adds them to the settings of a DDL step, which name roles too.
-CREATE OR REPLACE FUNCTION lazyrep_internal.add_local_roles(settings jsonb, source text) RETURNS jsonb
-LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    RETURN settings || jsonb_strip_nulls(jsonb_build_object('lazyrep_internal.local_roles', (
-        SELECT lazyrep_internal.find_local_roles(
-            concat_ws(' ', settings ->> 'role', settings ->> 'session_authorization', source),
-            array_agg(oid), array_agg(rolname))::text
-        FROM pg_authid)));
-END $$;
-
--- Precedes the steps that name them. A server that lacks one gets a role without login.
-CREATE OR REPLACE FUNCTION lazyrep_internal.create_missing_roles(role_names name[]) RETURNS void
-LANGUAGE plpgsql STRICT AS $$
-DECLARE
-    role_name name;
-BEGIN
-    FOR role_name IN SELECT unnest(role_names) EXCEPT SELECT rolname FROM pg_authid LOOP
-        EXECUTE format('CREATE ROLE %I', role_name);
-    END LOOP;
-    IF FOUND THEN
-        -- finish_confined_change keeps the stored state.
-        UPDATE lazyrep_internal.applied_shared_objects SET objects = lazyrep_internal.read_shared_objects();
-    END IF;
-END $$;
-
--- Returns the statement that precedes a new use of role_name. Another server, or a base backup, can have a
--- local role of that name. It is renamed, because the new role must not get its attributes and privileges.
-CREATE OR REPLACE FUNCTION lazyrep_internal.format_name_release(role_name text) RETURNS text
-LANGUAGE sql STABLE AS $$
-    SELECT format('UPDATE pg_authid SET rolname = concat(''local_'', oid, ''_'', rolname) WHERE rolname = %L'
-        ' AND oid NOT IN (SELECT role_id FROM lazyrep_internal.assigned_role_keys); ', role_name)
 $$;
 
 -- The dispatchers enforce a connection limit for sessions. The server would apply it to pooled backends,
@@ -244,28 +199,6 @@ BEGIN
             AND setting = ANY (regexp_split_to_array(earlier.apply_sql, '[{,}]')));
 END $$;
 
--- Returns old_state, a result of read_shared_objects, without the objects of the local roles that an operator
--- has dropped directly on this server. A DROP ROLE of this transaction would still hold its lock.
-CREATE OR REPLACE FUNCTION lazyrep_internal.omit_dropped_local_roles(old_state jsonb) RETURNS jsonb
-LANGUAGE plpgsql AS $$
-DECLARE
-    dropped_ids text[] := ARRAY(
-        SELECT object ->> 'identity' FROM jsonb_array_elements(old_state) object WHERE object ->> 'rank' = '1'
-        EXCEPT SELECT oid::text FROM pg_authid
-        EXCEPT SELECT role_id::text FROM lazyrep_internal.assigned_role_keys);
-BEGIN
-    IF dropped_ids = '{}' THEN
-        RETURN old_state;
-    END IF;
-    dropped_ids := ARRAY(SELECT unnest(dropped_ids) EXCEPT SELECT objid::text FROM pg_lock_status()
-        WHERE pid = lazyrep_pg_backend_pid() AND classid = 'pg_authid'::regclass AND mode = 'AccessExclusiveLock');
-    -- The ids of an object's roles are among the last two words of its identity.
-    RETURN (SELECT jsonb_agg(object ORDER BY ordinal)
-        FROM jsonb_array_elements(old_state) WITH ORDINALITY objects (object, ordinal),
-            string_to_array(object ->> 'identity', ' ') words
-        WHERE NOT words[cardinality(words) - 1:] && dropped_ids);
-END $$;
-
 -- Records the statements that repeat what changed since the last call in this transaction.
 CREATE OR REPLACE FUNCTION lazyrep_internal.capture_shared_objects() RETURNS void
 LANGUAGE plpgsql AS $$
@@ -286,7 +219,8 @@ BEGIN
     old_state := coalesce(
         (SELECT convert_from(first_value, 'UTF8')::jsonb FROM lazyrep_internal.own_events
             WHERE kind = 'R' ORDER BY command_id DESC LIMIT 1),
-        (SELECT lazyrep_internal.omit_dropped_local_roles(objects) FROM lazyrep_internal.applied_shared_objects));
+        (SELECT lazyrep_internal.omit_repeated_local_grants(lazyrep_internal.omit_dropped_local_roles(objects))
+            FROM lazyrep_internal.applied_shared_objects));
     IF new_state = old_state THEN
         RETURN;
     END IF;

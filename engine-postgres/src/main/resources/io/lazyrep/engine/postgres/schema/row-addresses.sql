@@ -46,3 +46,24 @@ SELECT 9899 + row_number() OVER (), source_id, prorettype, oid, 'a', 'f'
 FROM pg_proc, unnest('{text,varchar,bpchar,name,json,jsonb,xml,point}'::regtype[]) source_id
 WHERE oid IN ('lazyrep_internal.parse_address(anyelement)'::regprocedure,
     'lazyrep_internal.parse_addresses(anyelement)'::regprocedure);
+
+-- Likewise for the types of users whose values can print as an address: base types, such as citext, and
+-- composite types with several fields. It follows each schema change that has written pg_type.
+CREATE OR REPLACE FUNCTION lazyrep_internal.update_address_casts() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    DELETE FROM pg_cast WHERE oid < 9900 AND (castsource NOT IN (SELECT oid FROM pg_type WHERE oid >= 16384));
+    INSERT INTO pg_cast (oid, castsource, casttarget, castfunc, castcontext, castmethod)
+    SELECT cast_id, source_id, prorettype, function_id, 'a', 'f'
+    FROM (
+        SELECT row_number() OVER () AS number, t.oid AS source_id, prorettype, p.oid AS function_id
+        FROM pg_type t, pg_proc p
+        WHERE t.oid >= 16384 AND p.oid IN ('lazyrep_internal.parse_address(anyelement)'::regprocedure,
+                'lazyrep_internal.parse_addresses(anyelement)'::regprocedure)
+            AND CASE typtype WHEN 'b' THEN typelem = 0
+                WHEN 'c' THEN prorettype = 'tid'::regtype AND EXISTS (
+                    SELECT FROM pg_class c WHERE c.oid = typrelid AND relkind = 'c' AND relnatts >= 2) END
+            AND NOT EXISTS (SELECT FROM pg_cast WHERE castsource = t.oid AND casttarget = prorettype)) missing
+    JOIN (SELECT row_number() OVER () AS number, cast_id FROM generate_series(1, 9899) cast_id
+        WHERE cast_id NOT IN (SELECT oid::bigint FROM pg_cast)) free_ids USING (number);
+END $$;
