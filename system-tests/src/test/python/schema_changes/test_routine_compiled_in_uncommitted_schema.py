@@ -2,7 +2,7 @@
 
 Trigger: a transaction changes a column's type, calls a routine with a %TYPE variable, and rolls back. New sessions then
   store 10 for 10.49.
-Cause: the pool retires backends only when a committed schema change is applied.
+Cause: the pool retired backends only when a committed schema change was applied.
 """
 
 import contextlib
@@ -10,13 +10,16 @@ from decimal import Decimal
 
 import pytest
 
-from support.known_issues import known_issue
 from support.sql import execute
 
-CASES = {"rollback": ("ALTER TABLE {table} ALTER amount TYPE int", "ROLLBACK")}
+ALTER = "ALTER TABLE {table} ALTER amount TYPE int"
+CASES = {
+    "rollback": (ALTER, "ROLLBACK"),
+    "savepoint": (f"SAVEPOINT migration; {ALTER}", "ROLLBACK TO migration; COMMIT"),
+    "nested": (f"DO $$ BEGIN EXECUTE '{ALTER}'; END $$", "ROLLBACK"),
+}
 
 
-@known_issue(r"stored for 10\.49: .*'10\.00'")
 @pytest.mark.cluster(replicas=1, dispatchers=1)
 def test_routine_compiled_in_uncommitted_schema(cluster):
     amounts = {}

@@ -1,5 +1,7 @@
 package io.lazyrep.dispatcher;
 
+import org.jspecify.annotations.Nullable;
+import io.lazyrep.core.execution.SocketAddresses;
 import io.lazyrep.core.activity.SessionActivity;
 import io.lazyrep.core.memory.MemoryBudget;
 import io.lazyrep.core.memory.Reservation;
@@ -115,6 +117,18 @@ final class ClientChannelHandler extends ChannelInboundHandlerAdapter implements
         remote.getPort(),
         tls == null ? "" : tls.engine().getSession().getProtocol(),
         tls == null ? "" : tls.engine().getSession().getCipherSuite());
+  }
+
+  @Override
+  public @Nullable SocketAddresses getAddresses() {
+    return channel.remoteAddress() instanceof InetSocketAddress remote
+            && channel.localAddress() instanceof InetSocketAddress local
+        ? new SocketAddresses(
+            NetUtil.toAddressString(remote.getAddress()),
+            remote.getPort(),
+            NetUtil.toAddressString(local.getAddress()),
+            local.getPort())
+        : null;
   }
 
   @Override

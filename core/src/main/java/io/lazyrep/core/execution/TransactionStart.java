@@ -1,5 +1,6 @@
 package io.lazyrep.core.execution;
 
+import org.jspecify.annotations.Nullable;
 import io.lazyrep.core.certification.message.SessionId;
 import java.util.Map;
 
@@ -17,6 +18,7 @@ import java.util.Map;
  * @param readVersions at READ COMMITTED, the version at which the transaction has first read each
  *     table before this attempt, on any replica. {@code Homing.ALL_TABLES} stands for every table.
  * @param hasAdvisoryLocks whether the session already holds one, so that others can wait for it
+ * @param addresses null unless the transaction belongs to one client with a TCP connection
  */
 public record TransactionStart(
     SessionId session,
@@ -29,7 +31,8 @@ public record TransactionStart(
     boolean isReadCommitted,
     boolean isAtHome,
     Map<String, Long> readVersions,
-    boolean hasAdvisoryLocks) {
+    boolean hasAdvisoryLocks,
+    @Nullable SocketAddresses addresses) {
 
   /** Creates the start of a transaction at snapshot isolation that ends with a rollback. */
   public TransactionStart(
@@ -51,7 +54,8 @@ public record TransactionStart(
         false,
         false,
         Map.of(),
-        false);
+        false,
+        null);
   }
 
   public TransactionStart toReadWrite() {
@@ -66,7 +70,8 @@ public record TransactionStart(
         isReadCommitted,
         isAtHome,
         readVersions,
-        hasAdvisoryLocks);
+        hasAdvisoryLocks,
+        addresses);
   }
 
   /** The treatment of a transaction whose kind keeps conflicting. */

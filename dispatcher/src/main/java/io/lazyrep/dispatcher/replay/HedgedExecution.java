@@ -340,7 +340,8 @@ public final class HedgedExecution implements Attempt.Listener {
             transaction.runsAtReadCommitted(),
             transaction.getPlacement().commitsInPlace(),
             Map.copyOf(transaction.getDetachedReadVersions()),
-            !session.getLocks().getAdvisoryLocks().isEmpty());
+            !session.getLocks().getAdvisoryLocks().isEmpty(),
+            session.getAddresses());
     if (!finish && transaction.findFirstStart() == null) {
       cluster.metrics().recordInteractiveStart(replica.getAppliedVersion() < requiredVersion);
     }

@@ -1,5 +1,6 @@
 package io.lazyrep.dispatcher.session;
 
+import io.lazyrep.core.execution.SocketAddresses;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.activity.SessionActivity;
@@ -105,6 +106,10 @@ public final class ClientConnection {
 
   SessionActivity.Client describeClient() {
     return socket.describeClient();
+  }
+
+  @Nullable SocketAddresses getAddresses() {
+    return socket.getAddresses();
   }
 
   /** Whether the client is too far behind with reading. */

@@ -1,5 +1,7 @@
 package io.lazyrep.dispatcher.session;
 
+import org.jspecify.annotations.Nullable;
+import io.lazyrep.core.execution.SocketAddresses;
 import io.lazyrep.core.activity.SessionActivity;
 import io.netty.buffer.ByteBuf;
 
@@ -19,6 +21,11 @@ public interface ClientSocket {
 
   default SessionActivity.Client describeClient() {
     return SessionActivity.Client.UNKNOWN;
+  }
+
+  /** Returns null unless it is a TCP connection. */
+  default @Nullable SocketAddresses getAddresses() {
+    return null;
   }
 
   /** Like {@link #close}, for a client that reads nothing until it has sent a large message. */

@@ -105,6 +105,7 @@ final class Session implements Pipeline.Owner {
             parameters.dispatcherSettings(),
             cancelKey.processId(),
             connection.getGuard());
+    context.setAddresses(connection.getAddresses());
     startupSettings = parameters.dispatcherSettings();
     pipeline = new Pipeline(cluster, context, output, this);
     monitor = new SessionMonitor(cluster.scheduler(), context, pipeline, connection);

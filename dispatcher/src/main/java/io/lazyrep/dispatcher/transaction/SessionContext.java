@@ -1,5 +1,6 @@
 package io.lazyrep.dispatcher.transaction;
 
+import io.lazyrep.core.execution.SocketAddresses;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.message.SessionId;
@@ -62,6 +63,7 @@ public final class SessionContext implements SessionAnalyses.NameContext {
   private boolean usesObjectIds;
   private boolean prefersHome;
   private final RetryFences retryFences = new RetryFences();
+  private @Nullable SocketAddresses addresses;
   private OptionalLong detachedReadLossNanos = OptionalLong.empty();
   private boolean hasQueried;
   private long lastUpdateNanos;
@@ -93,6 +95,14 @@ public final class SessionContext implements SessionAnalyses.NameContext {
 
   public SessionGuard getGuard() {
     return guard;
+  }
+
+  public @Nullable SocketAddresses getAddresses() {
+    return addresses;
+  }
+
+  public void setAddresses(@Nullable SocketAddresses addresses) {
+    this.addresses = addresses;
   }
 
   public UnreportedCommits getCommits() {

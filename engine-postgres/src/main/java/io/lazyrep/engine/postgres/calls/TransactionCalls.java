@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.calls;
 
+import io.lazyrep.core.execution.SocketAddresses;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.certification.message.SequenceDefinition;
@@ -51,6 +52,8 @@ public final class TransactionCalls {
     void onLockCall(LockCall call, Consumer<Boolean> resultCallback);
 
     void onCallFailure(SqlError error);
+
+    @Nullable SocketAddresses getAddresses();
 
     /** Whether the client sent the running statements before the transaction's barrier. */
     boolean isFirstRun();
@@ -132,6 +135,7 @@ public final class TransactionCalls {
       case "last_sequence" -> reply.accept(sequences.getLastSequenceKey());
       case "lastval" -> reply.accept(sequences.getLastValue());
       case "transaction_id" -> replyWithTransactionId(reply);
+      case "socket_addresses" -> reply.accept(formatAddresses(listener.getAddresses()));
       case "session" -> new SessionCalls(shared, session, listener).handleCall(fields, reply);
       case "lock" ->
           callLock(
@@ -252,6 +256,17 @@ public final class TransactionCalls {
                 "the replica cannot write a reply file: " + exception));
       }
     }
+  }
+
+  private static String formatAddresses(@Nullable SocketAddresses addresses) {
+    return addresses == null
+        ? ""
+        : String.join(
+            " ",
+            addresses.clientAddress(),
+            Integer.toString(addresses.clientPort()),
+            addresses.serverAddress(),
+            Integer.toString(addresses.serverPort()));
   }
 
   private static LockName.Advisory parseLockName(String[] fields) {

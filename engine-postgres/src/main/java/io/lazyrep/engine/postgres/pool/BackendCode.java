@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.pool;
 
+import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.engine.postgres.analysis.SessionEffects;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
@@ -27,6 +28,25 @@ public final class BackendCode {
 
   /** The owner once an unanswered {@code DISCARD PLANS} has succeeded. */
   private @Nullable Object nextPlanOwner;
+
+  private boolean hasRunDdl;
+
+  /** Returns whether {@code notice} reports the start of DDL, which no client must see. */
+  public boolean acceptDdlNotice(ErrorFields notice) {
+    boolean isDdlNotice = notice.getSqlState().equals("LZ100") && notice.getMessage().equals("ddl");
+    hasRunDdl |= isDdlNotice;
+    return isDdlNotice;
+  }
+
+  /**
+   * Returns whether a routine can have been compiled against DDL of the transaction that has ended.
+   * Neither a rollback nor any command resets the declared types of a compiled routine.
+   */
+  boolean endTransaction() {
+    boolean mayHaveUncommittedTypes = hasRunDdl && planOwner != null;
+    hasRunDdl = false;
+    return mayHaveUncommittedTypes;
+  }
 
   /** Must precede each request that can run user code for {@code owner}. It takes the snapshot. */
   public void claimPlans(Object owner, BackendConnection connection) {

@@ -1,5 +1,7 @@
 package io.lazyrep.engine.postgres.pool;
 
+import io.lazyrep.pgwire.WireFormat;
+import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
@@ -190,7 +192,10 @@ public final class PooledBackend {
   /** Stops whatever runs, rolls back, and returns this backend to the pool, or closes it. */
   public void release() {
     borrower = null;
-    connection.setNoticeListener(message -> {});
+    connection.setNoticeListener(
+        message ->
+            code.acceptDdlNotice(
+                ErrorFields.read(message.slice().skipBytes(WireFormat.HEADER_BYTES))));
     connection.setReadingPaused(false);
     continueRelease();
   }
@@ -218,6 +223,8 @@ public final class PooledBackend {
   /** Takes the next step towards {@link #isProvenIdle}. */
   private void continueRelease() {
     if (isProvenIdle()) {
+      connection.setNoticeListener(message -> {});
+      isRetired |= code.endTransaction();
       runsUnwrappedReads = false;
       rollbackEnd.complete(null);
       pool.onReleased(this);

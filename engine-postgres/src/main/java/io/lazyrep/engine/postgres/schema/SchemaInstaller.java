@@ -62,6 +62,7 @@ public final class SchemaInstaller {
           "deferred-triggers.sql",
           "transaction-ids.sql",
           "activity.sql",
+          "client-context.sql",
           "in-place.sql",
           "function-guards.sql",
           "rebind-calls.sql",

@@ -1,5 +1,7 @@
 package io.lazyrep.engine.postgres.transaction;
 
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.execution.SocketAddresses;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.LockCall;
@@ -25,7 +27,7 @@ final class NoticeHandler implements TransactionCalls.Listener {
   private final PostgresTransaction transaction;
   private final AgentCalls agentCalls;
   private final int processId;
-  private final SessionId session;
+  private final TransactionStart start;
   private final TransactionEffects effects;
   private final ReplyCollector replies;
   private final SessionVariables variables;
@@ -37,14 +39,14 @@ final class NoticeHandler implements TransactionCalls.Listener {
       PostgresTransaction transaction,
       AgentCalls agentCalls,
       int processId,
-      SessionId session,
+      TransactionStart start,
       TransactionEffects effects,
       ReplyCollector replies,
       SessionVariables variables) {
     this.transaction = transaction;
     this.agentCalls = agentCalls;
     this.processId = processId;
-    this.session = session;
+    this.start = start;
     this.effects = effects;
     this.replies = replies;
     this.variables = variables;
@@ -59,7 +61,9 @@ final class NoticeHandler implements TransactionCalls.Listener {
         (notice.getSeverity().equals("DEBUG") || notice.getSeverity().equals("LOG"))
             && !"exec_stmt_raise".equals(notice.fields().get('R'));
     if (TransactionCalls.isCall(notice)) {
-      handleCall(notice);
+      if (!effects.getBackendCode().acceptDdlNotice(notice)) {
+        handleCall(notice);
+      }
     } else if (SettingTracker.isReset(notice)) {
       SqlError refusal =
           effects.getSettingTracker().findResetRefusal(SettingTracker.readAssignedName(notice));
@@ -97,7 +101,7 @@ final class NoticeHandler implements TransactionCalls.Listener {
       TransactionCapture capture = Objects.requireNonNull(effects.getCapture());
       calls =
           new TransactionCalls(
-              agentCalls, processId, session, capture.getCallEffects(), variables::getAll, this);
+              agentCalls, processId, start.session(), capture.getCallEffects(), variables::getAll, this);
     }
     return calls;
   }
@@ -110,6 +114,11 @@ final class NoticeHandler implements TransactionCalls.Listener {
   @Override
   public void onCallFailure(SqlError error) {
     transaction.interruptWith(error);
+  }
+
+  @Override
+  public @Nullable SocketAddresses getAddresses() {
+    return start.addresses();
   }
 
   @Override

@@ -275,6 +275,7 @@ public final class OperationWriter {
       connection.writeDescribe('S', name, Portals.hideColumn(clause, handler));
       return;
     }
+    effects.getReachableCode().recordOperation(operation);
     snapshotCheck.addStatement(profile, facts, !effects.isParsingAltered());
     CodeIndex.Reach reach =
         facts.isOpaque()

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.transaction;
 
+import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.engine.postgres.analysis.CodeIndex;
@@ -32,6 +33,9 @@ final class ReachableCode {
   /** The sequences that the transaction's own views and routines, which no index has, can read. */
   private final Set<Long> definedSequenceOids = new HashSet<>(0);
 
+  /** The last statement, or an empty string unless a Query message has contained it. */
+  private String lastQueryText = "";
+
   private boolean hasConstraintTrigger;
   private boolean setsNamedConstraints;
   private boolean mayHaveDeferredTriggers;
@@ -43,6 +47,11 @@ final class ReachableCode {
   ReachableCode(BackendConnection connection, boolean isPinned) {
     this.connection = connection;
     hasConstraintTrigger = isPinned;
+  }
+
+  /** Takes each operation that starts a statement. */
+  void recordOperation(Operation operation) {
+    lastQueryText = operation instanceof Operation.Query query ? query.statement().text() : "";
   }
 
   /** Must precede each statement that is not a plain read. */
@@ -95,9 +104,17 @@ final class ReachableCode {
     return mayHaveDeferredTriggers;
   }
 
-  /** Must precede the other deferred checks. The extraction fails with the error of a trigger. */
-  void enqueueDeferredTriggers() {
+  /**
+   * Must precede the other deferred checks. The extraction fails with the error of a trigger.
+   *
+   * @param isExplicit whether the client has sent {@code COMMIT}. At a Sync, PostgreSQL has no
+   *     current query.
+   */
+  void enqueueDeferredTriggers(boolean isExplicit) {
     if (hasConstraintTrigger) {
+      connection.enqueue(
+          "SELECT pg_catalog.lazyrep_set_config('lazyrep_internal.commit_query', $1, true) IS NULL",
+          (Object) PooledBackend.toBytes(isExplicit ? "COMMIT" : lastQueryText));
       connection.enqueue(
           "SELECT lazyrep_internal.run_deferred_triggers($1::pg_catalog.bool)",
           !setsNamedConstraints);

@@ -68,7 +68,7 @@ final class RunExecutor implements ReplyCollector.Listener {
             transaction,
             services.getAgentCalls(),
             connection.getProcessId(),
-            start.session(),
+            start,
             writer.getEffects(),
             replies,
             variables);

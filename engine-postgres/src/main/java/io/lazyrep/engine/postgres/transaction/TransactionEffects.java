@@ -264,6 +264,10 @@ final class TransactionEffects {
     return drawPlanner;
   }
 
+  BackendCode getBackendCode() {
+    return backend.code;
+  }
+
   ReachableCode getReachableCode() {
     return reachableCode;
   }

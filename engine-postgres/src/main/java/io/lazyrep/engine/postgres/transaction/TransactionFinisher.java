@@ -84,7 +84,7 @@ final class TransactionFinisher {
       if (effects.getReachableCode().mayHaveDeferredTriggers()) {
         writer.getSnapshotCheck().addDeferredTriggers(start.isPinned());
       }
-      effects.getReachableCode().enqueueDeferredTriggers();
+      effects.getReachableCode().enqueueDeferredTriggers(start.isExplicit());
       capture.enqueueDeferredChecks(backend.connection);
       effects.getTrace().stop();
       extraction = capture.enqueueExtraction(backend.connection);

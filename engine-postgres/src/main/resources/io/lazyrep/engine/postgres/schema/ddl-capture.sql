@@ -125,6 +125,8 @@ BEGIN
         INSERT INTO lazyrep_internal.events (kind) VALUES ('(');
         RETURN;
     END IF;
+    -- See BackendCode.acceptDdlNotice.
+    PERFORM lazyrep_internal.send_to_agent('ddl');
     GET DIAGNOSTICS context = PG_CONTEXT;
     -- The first line of the context is this function.
     context := substr(context, nullif(strpos(context, E'\n'), 0) + 1);

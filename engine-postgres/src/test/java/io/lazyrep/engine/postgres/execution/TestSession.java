@@ -115,7 +115,8 @@ final class TestSession {
               isReadCommitted,
               isAtHome,
               Map.of(),
-              false);
+              false,
+              null);
       transaction =
           replica.await(() -> CompletableFuture.completedFuture(replica.engine.begin(start, this)));
     }
