@@ -12,14 +12,15 @@ import pytest
 
 from support.known_issues import known_issue
 from support.sql import execute
+from support.waiting import wait_for_result
+from support.wire import WireConnection
 
 READ_NEW_SALES = "SELECT id FROM sales WHERE sold_at > (SELECT read_until FROM progress)"
 WARM_UP_COUNT = 10
+SLEEPER_COUNT = 6
 
 
-@known_issue(r"two runs of the job have read the sales \[\],", race="the order of the sessions is not forced")
-@pytest.mark.cluster(replicas=1, dispatchers=1)
-def test_now_follows_detached_read(cluster):
+def check_job_reads_every_sale(cluster):
     cluster.retry_transaction("""
         CREATE TABLE sales (id int PRIMARY KEY, sold_at timestamptz DEFAULT now());
         CREATE TABLE progress (job int PRIMARY KEY, read_until timestamptz);
@@ -35,3 +36,21 @@ def test_now_follows_detached_read(cluster):
     execute(job, "COMMIT")
     sales += execute(job, READ_NEW_SALES)
     assert sales == [(1,)], f"two runs of the job have read the sales {sales}, expected [(1,)]"
+
+
+@known_issue(r"two runs of the job have read the sales \[\],", race="the order of the sessions is not forced")
+@pytest.mark.cluster(replicas=1, dispatchers=1)
+def test_now_follows_detached_read(cluster):
+    check_job_reads_every_sale(cluster)
+
+
+@pytest.mark.cluster(replicas=1, dispatchers=1, settings={"dispatcher.home_lease": "true"})
+def test_now_precedes_first_read_at_loaded_home(cluster):
+    cluster.retry_transaction("BEGIN ISOLATION LEVEL READ COMMITTED; SELECT random(); COMMIT")
+    sleepers = [WireConnection(cluster.port) for _ in range(SLEEPER_COUNT)]
+    for sleeper in sleepers:
+        sleeper.send_query("SELECT pg_sleep(600)")
+    wait_for_result(
+        lambda: cluster.execute("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") == [(SLEEPER_COUNT,)],
+        "the load on the home")
+    check_job_reads_every_sale(cluster)

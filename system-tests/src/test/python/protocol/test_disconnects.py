@@ -56,7 +56,7 @@ def list_scripts(key):
         "large_result": [Step(encode_executions(insert, LARGE_QUERY) + FLUSH, "D"), Step(SYNC, commits=True)],
         "portal": [begin, write, Step(encode_parse(LARGE_QUERY) + encode_bind(portal="p") + encode_execute("p", 5) + SYNC),
                    Step(encode_execute("p", 5) + FLUSH, "s"), Step(SYNC), commit],
-        "held_cursor": [begin, write, Step(encode_query("DECLARE c CURSOR WITH HOLD FOR SELECT generate_series(1, 9)")),
+        "held_cursor": [begin, write, Step(encode_query("DECLARE c CURSOR WITH HOLD FOR SELECT FROM generate_series(1, 9)")),
                         Step(encode_query("FETCH c")), commit, Step(encode_query("FETCH c"))],
         "temporary_table": [begin, Step(encode_query("CREATE TEMP TABLE staging AS SELECT 'private'::text")), write, commit],
         "failed_statement": [begin, write, Step(encode_executions("SELECT 'private'::int") + FLUSH, "E"), Step(SYNC),

@@ -29,8 +29,8 @@ public final class ReadCommitted {
         || !transaction.isExplicit()
         || !transaction.isReadCommitted(session)
         || session.hasUnrepeatableState()
-        // An idle home runs the read itself, and so takes its table locks.
-        || (cluster.homes() instanceof LeaseTracker leases && !leases.isHomeLoaded())
+        // now() is the start of the backend's transaction, which must precede the first read.
+        || cluster.homes() instanceof LeaseTracker
         || !session.canDetachReads(cluster.getNanoTime())
         || statement.usesObjectIds()
         || batch.hasRelativeTime()

@@ -67,12 +67,6 @@ public final class LeaseTracker extends HomeLocator {
     return getLease().homeId();
   }
 
-  /** Whether there is a home with more than a few requests. */
-  public boolean isHomeLoaded() {
-    ReplicaConnection home = findHome();
-    return home != null && !home.isAlmostIdle();
-  }
-
   /** The tables that the home is about to lease. */
   public TableSet getDrainedTables() {
     return drains.getTables();

@@ -1,5 +1,7 @@
 package io.lazyrep.system.protocol;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.lazyrep.system.support.Sql.assertFails;
 import static io.lazyrep.system.support.Sql.execute;
 import static io.lazyrep.system.support.Sql.queryColumn;
@@ -41,6 +43,20 @@ class HeldCursorCommitTest {
       execute(connection, "BEGIN; INSERT INTO seats VALUES (1), (2), (3)");
       execute(connection, DECLARATION + "record_visit(id) FROM seats; COMMIT");
       assertThat(queryColumn(connection, "TABLE visits")).containsExactly("1", "2", "3");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1 2 3", "1, 2 3", "2, 3", "3, ''", "4, ''"})
+  void keepsItsPositionInATransactionWithWrites(int moveCount, String expectedIds)
+      throws SQLException {
+    cluster.execute("CREATE TABLE IF NOT EXISTS visits_of_cursors (id int)");
+    try (Connection connection = cluster.connect()) {
+      execute(connection, "BEGIN; INSERT INTO visits_of_cursors VALUES (1)");
+      execute(connection, DECLARATION + "* FROM generate_series(1, 3)");
+      execute(connection, "MOVE " + moveCount + " report; COMMIT");
+      assertThat(String.join(" ", queryColumn(connection, "FETCH ALL report")))
+          .isEqualTo(expectedIds);
     }
   }
 
@@ -108,13 +124,14 @@ class HeldCursorCommitTest {
   }
 
   @Test
-  void aLockCallAfterCertificationDoesNotBlockTheApplier() throws SQLException {
+  void aLockCallAtTheCommitOfWritesIsRefused() throws SQLException {
     cluster.execute("CREATE TABLE jobs (id int PRIMARY KEY)");
     try (Connection writer = cluster.connect();
         Connection reader = cluster.connect()) {
       execute(writer, "BEGIN; INSERT INTO jobs VALUES (3)");
       execute(writer, DECLARATION + "id FROM jobs WHERE pg_try_advisory_xact_lock(id)");
-      execute(writer, "COMMIT");
+      assertFails(writer, "COMMIT", "0A000");
+      execute(writer, "INSERT INTO jobs VALUES (3)");
       assertThat(queryValue(reader, "TABLE jobs")).isEqualTo("3");
     }
   }

@@ -63,6 +63,7 @@ public final class SchemaInstaller {
           "transaction-ids.sql",
           "activity.sql",
           "client-context.sql",
+          "held-cursors.sql",
           "in-place.sql",
           "function-guards.sql",
           "rebind-calls.sql",

@@ -292,8 +292,11 @@ final class TransactionFinisher {
       transaction.completeRun(outcome);
       return;
     }
+    // As in COMMIT, statement_timeout does not apply to the query of a held cursor.
+    backend.connection.enqueue("SET LOCAL statement_timeout = 0");
     transaction.continueAfter(
-        backend.connection.query("SELECT lazyrep_internal.check_local_commit()"),
+        backend.connection.query(
+            "SELECT lazyrep_internal.check_local_commit(), lazyrep_internal.try_held_cursors()"),
         checked -> {
           services.getApplyCoordinator().addPendingCommit(transaction, writeset);
           transaction.completeRun(outcome);
