@@ -9,8 +9,7 @@ next run the dispatcher has no listener for the attempt, and the agent ignored a
 **Fix.** `AgentAttempt` keeps output and lock calls until the next run, under the usual flow control, and completes no
 run of a `COPY` while a call is pending. A cancel request turns the next run into a CopyFail. No attempt failed.
 
-**Cost** (reasoned, not measured). A `COPY` whose client pauses makes no progress past a call until the client
-continues. It reports a cancellation with its next message.
+The agent also [wakes the dispatcher](idle-backends.md), so a `COPY` does not wait for its client's next message.
 
 **Tests.** `CopyWithSequenceTest`, `clients_copy_trigger_output_dropped.py` and
 `clients_cancel_of_copy_is_ignored.py`.

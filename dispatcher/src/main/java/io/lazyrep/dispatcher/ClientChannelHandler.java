@@ -1,8 +1,7 @@
 package io.lazyrep.dispatcher;
 
-import org.jspecify.annotations.Nullable;
-import io.lazyrep.core.execution.SocketAddresses;
 import io.lazyrep.core.activity.SessionActivity;
+import io.lazyrep.core.execution.SocketAddresses;
 import io.lazyrep.core.memory.MemoryBudget;
 import io.lazyrep.core.memory.Reservation;
 import io.lazyrep.dispatcher.session.ClientConnection;
@@ -19,6 +18,7 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

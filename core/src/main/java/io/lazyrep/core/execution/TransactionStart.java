@@ -1,8 +1,8 @@
 package io.lazyrep.core.execution;
 
-import org.jspecify.annotations.Nullable;
 import io.lazyrep.core.certification.message.SessionId;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The context of a transaction attempt.

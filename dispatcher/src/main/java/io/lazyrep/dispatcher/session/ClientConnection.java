@@ -1,10 +1,10 @@
 package io.lazyrep.dispatcher.session;
 
-import io.lazyrep.core.execution.SocketAddresses;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.activity.SessionActivity;
 import io.lazyrep.core.execution.Credentials;
+import io.lazyrep.core.execution.SocketAddresses;
 import io.lazyrep.dispatcher.model.SessionGuard;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;

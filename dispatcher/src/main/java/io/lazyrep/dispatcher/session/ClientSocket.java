@@ -1,9 +1,9 @@
 package io.lazyrep.dispatcher.session;
 
-import org.jspecify.annotations.Nullable;
-import io.lazyrep.core.execution.SocketAddresses;
 import io.lazyrep.core.activity.SessionActivity;
+import io.lazyrep.core.execution.SocketAddresses;
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
 /** The connection to one client. No method calls back into the caller. */
 public interface ClientSocket {

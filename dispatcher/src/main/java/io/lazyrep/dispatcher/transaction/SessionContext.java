@@ -1,6 +1,5 @@
 package io.lazyrep.dispatcher.transaction;
 
-import io.lazyrep.core.execution.SocketAddresses;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.message.SessionId;
@@ -8,6 +7,7 @@ import io.lazyrep.core.codec.Codec;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.SessionState;
+import io.lazyrep.core.execution.SocketAddresses;
 import io.lazyrep.core.execution.TimeoutSettings;
 import io.lazyrep.dispatcher.contention.ContentionControl;
 import io.lazyrep.dispatcher.freshness.Freshness;

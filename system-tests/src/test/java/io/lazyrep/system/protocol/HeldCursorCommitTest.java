@@ -1,7 +1,5 @@
 package io.lazyrep.system.protocol;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.lazyrep.system.support.Sql.assertFails;
 import static io.lazyrep.system.support.Sql.execute;
 import static io.lazyrep.system.support.Sql.queryColumn;
@@ -18,6 +16,8 @@ import java.sql.Statement;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 
 /** The query of a {@code WITH HOLD} cursor, which runs during its transaction's commit. */

@@ -1,11 +1,11 @@
 package io.lazyrep.engine.postgres.calls;
 
-import io.lazyrep.core.execution.SocketAddresses;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.certification.message.SequenceDefinition;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.LockCall;
+import io.lazyrep.core.execution.SocketAddresses;
 import io.lazyrep.core.execution.TimeoutSettings;
 import io.lazyrep.engine.postgres.analysis.SequenceDraw;
 import io.lazyrep.engine.postgres.capture.CallEffects;

@@ -1,9 +1,9 @@
 package io.lazyrep.engine.postgres.pool;
 
-import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.engine.postgres.analysis.SessionEffects;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.sql.Token;
 import java.util.List;
 import java.util.Objects;

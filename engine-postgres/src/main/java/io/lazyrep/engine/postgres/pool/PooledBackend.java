@@ -1,7 +1,5 @@
 package io.lazyrep.engine.postgres.pool;
 
-import io.lazyrep.pgwire.WireFormat;
-import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
@@ -11,6 +9,8 @@ import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.engine.postgres.session.LiteralSettings;
 import io.lazyrep.engine.postgres.session.StatementDescription;
+import io.lazyrep.pgwire.ErrorFields;
+import io.lazyrep.pgwire.WireFormat;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;

@@ -1,10 +1,9 @@
 package io.lazyrep.engine.postgres.transaction;
 
-import io.lazyrep.core.execution.TransactionStart;
-import io.lazyrep.core.execution.SocketAddresses;
 import io.lazyrep.core.SqlError;
-import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.LockCall;
+import io.lazyrep.core.execution.SocketAddresses;
+import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.engine.postgres.calls.AgentCalls;
 import io.lazyrep.engine.postgres.calls.TransactionCalls;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
@@ -101,7 +100,12 @@ final class NoticeHandler implements TransactionCalls.Listener {
       TransactionCapture capture = Objects.requireNonNull(effects.getCapture());
       calls =
           new TransactionCalls(
-              agentCalls, processId, start.session(), capture.getCallEffects(), variables::getAll, this);
+              agentCalls,
+              processId,
+              start.session(),
+              capture.getCallEffects(),
+              variables::getAll,
+              this);
     }
     return calls;
   }

@@ -1,12 +1,12 @@
 package io.lazyrep.engine.postgres.transaction;
 
-import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.engine.postgres.analysis.CodeIndex;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
+import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.sql.RowAddresses;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
