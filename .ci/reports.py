@@ -51,13 +51,14 @@ def parse_test_case(element: ElementTree.Element) -> TestCase:
 
 
 def describe_error(element: ElementTree.Element) -> list[str]:
-    """Returns the start of the message, then the causes and the test's line, then the rest of the message."""
+    """Returns the start of the message, the causes, the test's line, the end of the message, and then its middle."""
     trace = element.text or ""
     message = " ".join(filter(None, [element.get("type"), element.get("message") or trace]))
     message_lines = textwrap.wrap(" ".join(message.split()), MAX_LINE_LENGTH) or ["no message"]
     causes = re.findall(r"^Caused by: .*", trace, re.M)
     frames = [f"at {java_frame or python_frame}" for java_frame, python_frame in TEST_FRAME.findall(trace)[:2]]
-    return [*message_lines[:2], *causes, *frames, *message_lines[2:]]
+    end_lines = [f"... {line}" for line in message_lines[2:][-2:]]
+    return [*message_lines[:2], *causes, *frames, *end_lines, *(f"(middle) {line}" for line in message_lines[2:-2])]
 
 
 def list_failures(result: Result, cases: Sequence[TestCase]) -> list[Failure]:
@@ -74,5 +75,5 @@ def list_failures(result: Result, cases: Sequence[TestCase]) -> list[Failure]:
 def format_failures(failures: Sequence[Failure]) -> list[str]:
     """Names every failure, and divides the rest of MAX_SUMMARY_LINE_COUNT among their details."""
     detail_line_count = max(0, MAX_SUMMARY_LINE_COUNT // max(1, len(failures)) - 1)
-    return [line[:MAX_LINE_LENGTH + 4] for failure in failures
+    return [line[:MAX_LINE_LENGTH + 20] for failure in failures
             for line in [f"FAILED {failure.title}", *(f"    {line}" for line in failure.lines[:detail_line_count])]]

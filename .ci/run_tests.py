@@ -15,7 +15,7 @@ from collections.abc import Iterable, Sequence
 
 from reports import Failure, TestCase, format_failures, list_failures, read_test_cases
 from scheduler import Result, Task, run_tasks
-from tasks import OUTPUT_DIRECTORY, RELEASE_DIRECTORY, create_build_task, list_tasks, list_test_classes
+from tasks import OUTPUT_DIRECTORY, RELEASE_DIRECTORY, create_build_task, create_class_archive_task, list_tasks, list_test_classes
 
 # A copy of an earlier run's tasks.tsv. It only orders the queue, and a task that it lacks starts early.
 DURATIONS_PATH = pathlib.Path(__file__).with_name("durations.tsv")
@@ -41,6 +41,8 @@ def build_release(cores: set[int]) -> list[Failure]:
         archive_path = max(pathlib.Path("cli/target").glob("lazyrep-*.tar.gz"), key=os.path.getmtime)
         RELEASE_DIRECTORY.mkdir()
         subprocess.run(["tar", "-xzf", archive_path, "-C", RELEASE_DIRECTORY, "--strip-components=1"], check=True)
+        [result] = run_tasks([create_class_archive_task(len(cores))], cores)
+        print(f"The class archive took {result.wall_seconds:.0f} s.")
     return list_failures(result, [])
 
 
@@ -67,7 +69,7 @@ def run_queue(tasks: Sequence[Task], cores: set[int]) -> tuple[list[TestCase], l
 
 def find_unreported_classes(cases: Iterable[TestCase]) -> list[Failure]:
     reported_names = {case.class_name.partition("$")[0] for case in cases}
-    missing_names = [name for _, name in list_test_classes() if name not in reported_names]
+    missing_names = [name for _, name, _ in list_test_classes() if name not in reported_names]
     return [Failure("test classes without a report", missing_names)] if missing_names else []
 
 

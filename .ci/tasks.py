@@ -1,14 +1,21 @@
 """Finds the linters and tests, and divides them into tasks. Paths are relative to the project's root."""
 
 import collections
+import dataclasses
 import pathlib
 import re
 from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
 
 from scheduler import Task
 
 OUTPUT_DIRECTORY = pathlib.Path("target/ci").absolute()
 RELEASE_DIRECTORY = OUTPUT_DIRECTORY / "release"
+CLASS_ARCHIVE_PATH = OUTPUT_DIRECTORY / "classes.jsa"
+LAUNCHER_ENVIRONMENT = {"LAZYREP_LAUNCHER": str(RELEASE_DIRECTORY / "bin/lazyrep")}
+# The system tests run their nodes from the release, because a class archive needs a class path of jars.
+RELEASE_ENVIRONMENT = {**LAUNCHER_ENVIRONMENT, "LAZYREP_TEST_CLASS_PATH": f"{RELEASE_DIRECTORY}/lib/*",
+                       "LAZYREP_JAVA_OPTIONS": f"-XX:SharedArchiveFile={CLASS_ARCHIVE_PATH}"}
 PYTHON_TEST_DIRECTORY = pathlib.Path("system-tests/src/test/python")
 PYTHON = ["/usr/bin/python3", "-B"]
 MAVEN = ["mvn", "-B", "--no-transfer-progress"]
@@ -19,7 +26,8 @@ README_MODULES = {"core", "sql", "transport", "pgwire", "certifier", "dispatcher
 # The Java tasks that run again on the newest supported PostgreSQL.
 NEWEST_POSTGRES_TASKS = re.compile(r"engine-postgres|system-tests\.applications\.|.*\.(OnSale|ImportFromCluster)Test$")
 
-# Tasks that keep a cluster under load get more cores than those that mostly wait for one statement.
+# journal/ci-design.md has the measurements. The on-sale offers a fixed rate, and fails on a cluster that is slower.
+ON_SALE_CORE_COUNT = 8
 LARGE_CORE_COUNT = 4
 SMALL_CORE_COUNT = 2
 LARGE_TASKS = re.compile(r"lint-java|readme|system-tests\.|python\.(shared|stalls|verification)\.")
@@ -39,6 +47,12 @@ def create_build_task(core_count: int) -> Task:
     return Task("build", command, core_count, OUTPUT_DIRECTORY / "build")
 
 
+def create_class_archive_task(core_count: int) -> Task:
+    command = [*PYTHON, ".ci/class_archive.py", str(RELEASE_DIRECTORY / "lib"), str(CLASS_ARCHIVE_PATH)]
+    return Task("class-archive", command, min(core_count, ON_SALE_CORE_COUNT), OUTPUT_DIRECTORY / "class-archive",
+                {**LAUNCHER_ENVIRONMENT, "PYTHONPATH": str(PYTHON_TEST_DIRECTORY)})
+
+
 def list_tasks(newest_postgres: str) -> list[Task]:
     newest_environment = {"LAZYREP_POSTGRES_BIN": newest_postgres}
     return [*list_check_tasks(), *list_java_tasks(newest_environment), *list_python_tasks(newest_environment)]
@@ -55,28 +69,37 @@ def list_check_tasks() -> list[Task]:
         create_pytest_task("test-runner", [pathlib.Path(".ci")], {})]
 
 
-def list_test_classes() -> Iterator[tuple[str, str]]:
-    """Yields the module and the qualified name of each Java test class."""
+class TestClass(NamedTuple):
+    module: str
+    qualified_name: str
+    source: str
+
+
+def list_test_classes() -> Iterator[TestClass]:
     for source_root in sorted(pathlib.Path().glob("*/src/test/java")):
         for path in sorted([*source_root.rglob("*Test.java"), *source_root.rglob("*IT.java")]):
-            if not re.search(rf"\babstract class {path.stem}\b", path.read_text()):
-                yield source_root.parts[0], ".".join(path.relative_to(source_root).with_suffix("").parts)
+            if not re.search(rf"\babstract class {path.stem}\b", source := path.read_text()):
+                yield TestClass(source_root.parts[0], ".".join(path.relative_to(source_root).with_suffix("").parts), source)
 
 
 def list_java_tasks(newest_environment: Mapping[str, str]) -> Iterator[Task]:
     """A system test class is a task. The short classes of other modules form one task for each package."""
     yield create_maven_task("readme", README_TEST_ARGUMENTS, {})
     groups = collections.defaultdict(list)
-    for module, class_name in list_test_classes():
+    for test_class in list_test_classes():
+        module, class_name, _ = test_class
         if module not in README_MODULES:
             group_name = class_name if module == "system-tests" else class_name.rpartition(".")[0]
-            groups[module, re.sub(r"^io\.lazyrep\.(engine\.)?\w+", module, group_name)].append(class_name)
-    for (module, name), class_names in groups.items():
-        arguments = ["test", "-Dquick", "-pl", module, "-am", f"-Dtest={','.join(class_names)}",
+            groups[module, re.sub(r"^io\.lazyrep\.(engine\.)?\w+", module, group_name)].append(test_class)
+    for (module, name), classes in groups.items():
+        arguments = ["test", "-Dquick", "-pl", module, "-am", f"-Dtest={','.join(each.qualified_name for each in classes)}",
                      "-Dsurefire.failIfNoSpecifiedTests=false", "-Dsystem.fork_count=1"]
-        yield create_maven_task(name, arguments, {})
+        environment = RELEASE_ENVIRONMENT if module == "system-tests" else {}
+        tasks = [create_maven_task(name, arguments, environment)]
         if NEWEST_POSTGRES_TASKS.match(name):
-            yield create_maven_task(f"{name}@newest", arguments, newest_environment)
+            tasks.append(create_maven_task(f"{name}@newest", arguments, {**environment, **newest_environment}))
+        has_on_sale = any("BackgroundOnSale" in each.source for each in classes)
+        yield from (dataclasses.replace(task, core_count=ON_SALE_CORE_COUNT) if has_on_sale else task for task in tasks)
 
 
 def create_maven_task(name: str, arguments: Sequence[str], environment: Mapping[str, str]) -> Task:
@@ -86,7 +109,7 @@ def create_maven_task(name: str, arguments: Sequence[str], environment: Mapping[
 
 def list_python_tasks(newest_environment: Mapping[str, str]) -> Iterator[Task]:
     """A module is a task. The modules that share a cluster with equal arguments form one task."""
-    environment = {**newest_environment, "LAZYREP_LAUNCHER": str(RELEASE_DIRECTORY / "bin/lazyrep")}
+    environment = {**newest_environment, **RELEASE_ENVIRONMENT}
     groups = collections.defaultdict(list)
     for path in sorted(PYTHON_TEST_DIRECTORY.rglob("test_*.py")):
         name_parts = path.relative_to(PYTHON_TEST_DIRECTORY).with_suffix("").parts

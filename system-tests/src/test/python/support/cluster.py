@@ -30,8 +30,8 @@ class Cluster:
 
     def __init__(self, engine="postgres", replicas=2, certifiers=1, dispatchers=2, settings=None, java_options="-Xmx1g"):
         self.replica_count = replicas
-        self.environment = dict(os.environ, LAZYREP_PASSWORD=PASSWORD,
-                                LAZYREP_JAVA_OPTIONS=f"{QUICK_START_JAVA_OPTIONS} {java_options}")
+        all_java_options = f"{os.environ.get('LAZYREP_JAVA_OPTIONS', '')} {QUICK_START_JAVA_OPTIONS} {java_options}"
+        self.environment = dict(os.environ, LAZYREP_PASSWORD=PASSWORD, LAZYREP_JAVA_OPTIONS=all_java_options)
         self.up_options = [f"--engine={engine}", f"--replicas={replicas}",
                            f"--certifiers={certifiers}", f"--dispatchers={dispatchers}"]
         self.up_options += [f"--set={key}={value}" for key, value in (PARALLELISM_SETTINGS | (settings or {})).items()]

@@ -85,7 +85,9 @@ final class SessionPair implements AutoCloseable {
 
   private void assertOutcome(Step step, RecordingSession.Outcome actual) {
     assertThat(actual.withoutMessage())
-        .as("%s: %s%n%s%n%s", name, step.command(), step.expected().message(), actual.message())
+        .withFailMessage(
+            "in the session %s, the cluster gave %s, and one server gave %s, for: %s",
+            name, actual, step.expected(), step.command())
         .isEqualTo(step.expected().withoutMessage());
   }
 

@@ -17,6 +17,10 @@ import java.util.concurrent.TimeUnit;
 public final class Programs {
   private static final Duration TIMEOUT = Duration.ofMinutes(8);
 
+  /** The test runner selects the jars of the release, for which it has a class archive. */
+  private static final String CLASS_PATH =
+      System.getenv().getOrDefault("LAZYREP_TEST_CLASS_PATH", System.getProperty("java.class.path"));
+
   private Programs() {}
 
   /** Prepares {@code lazyrep arguments}, without the build that {@code bin/lazyrep} would run. */
@@ -26,7 +30,7 @@ public final class Programs {
     command.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "io.lazyrep.cli.Main"));
     command.addAll(List.of(arguments));
     ProcessBuilder builder = new ProcessBuilder(command);
-    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().put("CLASSPATH", CLASS_PATH);
     builder.environment().put("LC_ALL", "C.UTF-8");
     return builder;
   }
