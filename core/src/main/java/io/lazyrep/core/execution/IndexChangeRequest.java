@@ -18,6 +18,8 @@ public record IndexChangeRequest(
     /** Wait for the transactions that may be older than a writeset that is not compatible. */
     DRAIN,
     /** The change has committed, or never will. Remove its pending indexes. */
-    END
+    END,
+    /** The commit is running. Keep the change if it exists, and start nothing. */
+    RENEW
   }
 }

@@ -22,11 +22,13 @@ import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.LockLimits;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
+import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.sql.ConcurrentStatement;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -111,6 +113,7 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
     statementTimer.cancel();
     if (commit != null) {
       // It may still commit, so the replicas keep the index until its lease ends.
+      stopStep();
       commit.abandon();
     } else {
       cleanUp(() -> {});
@@ -148,18 +151,20 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
             });
   }
 
-  private void poll(Phase phase, BiConsumer<IndexChangeStatus, String> next) {
-    IndexChangeRequest request =
-        new IndexChangeRequest(
+  private IndexChangeRequest createRequest(Phase phase) {
+    return         new IndexChangeRequest(
             changeId,
             phase,
             session.getStateWithoutVariables(),
             statement,
             cluster.replicas().isLong(TYPICAL_BUILD_NANOS));
+  }
+
+  private void poll(Phase phase, BiConsumer<IndexChangeStatus, String> next) {
     step =
         new IndexChangePoller(
                 cluster,
-                request,
+                createRequest(phase),
                 isReindex ? session.getSetting(TrackedSetting.REPLICA) : "",
                 cluster.versions().getCommittedVersion(),
                 session.getGuard(),
@@ -192,7 +197,24 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
         localState.withSetting(
             TrackedSetting.REPLICA, home == null ? replicaId : home.getId(), true));
     commit = new BatchExecution(cluster, session, new Transaction(), batch, true, this);
+    stepTimer =
+        cluster
+            .scheduler()
+            .scheduleRepeating(
+                Duration.ofNanos(IndexChangePoller.RENEWAL_NANOS),
+                session.getGuard().wrapCallback(this::renewLeases));
     commit.start();
+  }
+
+  /** The replicas would otherwise discard the change during a slow commit. */
+  private void renewLeases() {
+    IndexChangeRequest request = createRequest(Phase.RENEW);
+    step.cancel();
+    List<Cancellable> lookups =
+        cluster.replicas().listServing().stream()
+            .map(replica -> replica.lookUp(id -> new ReplicaRequest.AdvanceIndexChange(id, 0, request), response -> {}))
+            .toList();
+    step = () -> lookups.forEach(Cancellable::cancel);
   }
 
   @Override
@@ -246,6 +268,7 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
   /** A commit that kept losing has taken fences. */
   private void endCommit(Runnable next) {
     commit = null;
+    stopStep();
     session.setLocalState(localState);
     if (session.getLocks().hasTransactionLocks()) {
       session.getLocks().endTransaction(() -> {});

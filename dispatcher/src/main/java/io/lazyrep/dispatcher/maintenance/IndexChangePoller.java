@@ -25,7 +25,7 @@ final class IndexChangePoller implements Cancellable {
   private static final long TICK_NANOS = 50_000_000;
 
   /** Well below the lease of a change. */
-  private static final long RENEWAL_NANOS = 1_000_000_000;
+  static final long RENEWAL_NANOS = 1_000_000_000;
 
   /** A replica answers within 200 ms once it has the required version. */
   private static final long SILENCE_NANOS = 2_000_000_000;

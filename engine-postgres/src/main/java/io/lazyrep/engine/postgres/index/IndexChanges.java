@@ -100,6 +100,11 @@ public final class IndexChanges implements PendingIndexes {
           .thenApply(done -> new IndexChangeStatus.Reached(Statement.of("")));
     } else if (existing != null && existing.cleanup != null) {
       return existing.cleanup.thenApply(done -> RUNNING);
+    } else if (request.phase() == IndexChangeRequest.Phase.RENEW) {
+      if (existing != null) {
+        renewLease(changeId, existing);
+      }
+      return CompletableFuture.completedFuture(RUNNING);
     }
     ConcurrentStatement statement =
         ConcurrentStatement.parse(SqlLexer.tokenize(request.statement().text()));
@@ -126,9 +131,7 @@ public final class IndexChanges implements PendingIndexes {
                         backends,
                         secret,
                         this::addMembership)));
-    entry.leaseTimer.cancel();
-    entry.leaseTimer =
-        ServerMonitor.scheduleTimeout(scheduler, LEASE, () -> discard(changeId, entry));
+    renewLease(changeId, entry);
     return entry
         .change
         .advanceTo(request.phase())
@@ -139,6 +142,12 @@ public final class IndexChanges implements PendingIndexes {
               }
               return status;
             });
+  }
+
+  private void renewLease(String changeId, Entry entry) {
+    entry.leaseTimer.cancel();
+    entry.leaseTimer =
+        ServerMonitor.scheduleTimeout(scheduler, LEASE, () -> discard(changeId, entry));
   }
 
   private CompletableFuture<?> discard(String changeId, Entry entry) {
