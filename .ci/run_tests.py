@@ -26,7 +26,7 @@ TASK_COLUMNS = ["task", "cores", "wall_seconds", "cpu_seconds"]
 def sort_longest_first(tasks: Iterable[Task]) -> list[Task]:
     with DURATIONS_PATH.open() as file:
         durations = {row["task"]: float(row["wall_seconds"]) for row in csv.DictReader(file, delimiter="\t")}
-    return sorted(tasks, key=lambda task: -durations.get(task.name, DEFAULT_DURATION_SECONDS))
+    return sorted(tasks, key=lambda task: (-durations.get(task.name, DEFAULT_DURATION_SECONDS), -task.core_count))
 
 
 def write_table(name: str, columns: Sequence[str], rows: Iterable[Sequence[object]]) -> None:

@@ -33,7 +33,7 @@ They are single runs, good for proportions only.
 |---|---|---|
 | Nothing cached, two cores | 24.3 s, of which the two commands take about 4 s; `up` takes 14 s | |
 | A class archive, two cores | 22.5 s and 24.7 s, while the load rose | Inconclusive |
-| A class archive, four cores, the five JVMs only | 17.7 s against 23.4 s | Used. Writing it takes about ARCHIVE_SECONDS s. |
+| A class archive, four cores, the five JVMs only | 17.7 s against 23.4 s | Used. Writing it took 64 s under that load. |
 | A cached `initdb` | It takes 0.8 s for each replica, and a copy 0.1 s | Not built: 6%, and no test would start a new server |
 
 That start was more than half of the median Python test. 27 tests that need only SQL therefore share two clusters, and
