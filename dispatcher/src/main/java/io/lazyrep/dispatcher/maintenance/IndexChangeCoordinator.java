@@ -6,6 +6,7 @@ import io.lazyrep.core.execution.IndexChangeRequest;
 import io.lazyrep.core.execution.IndexChangeRequest.Phase;
 import io.lazyrep.core.execution.IndexChangeStatus;
 import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.execution.BatchExecution;
@@ -22,7 +23,6 @@ import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.LockLimits;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
-import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.sql.ConcurrentStatement;
@@ -152,12 +152,12 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
   }
 
   private IndexChangeRequest createRequest(Phase phase) {
-    return         new IndexChangeRequest(
-            changeId,
-            phase,
-            session.getStateWithoutVariables(),
-            statement,
-            cluster.replicas().isLong(TYPICAL_BUILD_NANOS));
+    return new IndexChangeRequest(
+        changeId,
+        phase,
+        session.getStateWithoutVariables(),
+        statement,
+        cluster.replicas().isLong(TYPICAL_BUILD_NANOS));
   }
 
   private void poll(Phase phase, BiConsumer<IndexChangeStatus, String> next) {
@@ -212,7 +212,11 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
     step.cancel();
     List<Cancellable> lookups =
         cluster.replicas().listServing().stream()
-            .map(replica -> replica.lookUp(id -> new ReplicaRequest.AdvanceIndexChange(id, 0, request), response -> {}))
+            .map(
+                replica ->
+                    replica.lookUp(
+                        id -> new ReplicaRequest.AdvanceIndexChange(id, 0, request),
+                        response -> {}))
             .toList();
     step = () -> lookups.forEach(Cancellable::cancel);
   }

@@ -19,7 +19,8 @@ public final class Programs {
 
   /** The test runner selects the jars of the release, for which it has a class archive. */
   private static final String CLASS_PATH =
-      System.getenv().getOrDefault("LAZYREP_TEST_CLASS_PATH", System.getProperty("java.class.path"));
+      System.getenv()
+          .getOrDefault("LAZYREP_TEST_CLASS_PATH", System.getProperty("java.class.path"));
 
   private Programs() {}
 

@@ -122,7 +122,8 @@ final class IndexChange {
             case ENFORCE -> runAfter(runPhase(Phase.BUILD), this::enforce);
             case DRAIN ->
                 runAfter(runPhase(Phase.ENFORCE), () -> awaitTransactions(UNRELATED_TIMEOUT));
-            case END, RENEW -> throw new IllegalArgumentException(phase + " is no step of a change");
+            case END, RENEW ->
+                throw new IllegalArgumentException(phase + " is no step of a change");
           };
       phases.put(phase, future);
     }
