@@ -36,10 +36,6 @@ public final class ClusterErrors {
       createConflict(
           "concurrent locks on the home replica",
           "The transaction held locks on another replica for too long, and they were released.");
-  public static final SqlError BRIEF_LEASE_EXPIRED =
-      createConflict(
-          "an idle transaction that delays the writers of a busy table",
-          "The locks of the transaction were released.");
   public static final SqlError CANCELED =
       SqlError.of(SqlError.QUERY_CANCELED, "canceling statement due to user request");
 

@@ -12,7 +12,6 @@ import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.LeaseTracker;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
-import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import java.time.Duration;
 import java.util.Objects;
@@ -27,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class HeldLocks implements LeaseTracker.Holder {
   private final ClusterAccess cluster;
   private final LeaseTracker leases;
-  private final SessionContext session;
   private final Transaction transaction;
 
   /** What the batches whose results the client has seen can have locked. */
@@ -38,13 +36,12 @@ final class HeldLocks implements LeaseTracker.Holder {
 
   private @Nullable ReplicaConnection runReplica;
   private @Nullable SqlError lossError;
-  private Cancellable idleTimer = () -> {};
 
   HeldLocks(
-      ClusterAccess cluster, LeaseTracker leases, SessionContext session, Transaction transaction) {
+      ClusterAccess cluster, LeaseTracker leases,  Transaction transaction) {
     this.cluster = cluster;
     this.leases = leases;
-    this.session = session;
+    
     this.transaction = transaction;
   }
 
@@ -75,28 +72,15 @@ final class HeldLocks implements LeaseTracker.Holder {
     runTables = TableSet.NONE;
   }
 
-  /** {@code delaysWriters} tells that it holds the brief lease of a busy table. */
-  void recordBatchEnd(TableSet lockedTables, boolean delaysWriters) {
+  void recordBatchEnd(TableSet lockedTables) {
     recordEndOfRun();
-    if (!transaction.hasStarted() || transaction.hasLostAttempt()) {
-      return;
-    }
-    heldTables = transaction.hasEffects() ? lockedTables : TableSet.NONE;
-    if (delaysWriters) {
-      idleTimer =
-          cluster
-              .scheduler()
-              .schedule(
-                  cluster.timeouts().fenceIdle(),
-                  session
-                      .getGuard()
-                      .wrapCallback(() -> abortAttempt(ClusterErrors.BRIEF_LEASE_EXPIRED)));
+    if (transaction.hasStarted() && !transaction.hasLostAttempt()) {
+      heldTables = transaction.hasEffects() ? lockedTables : TableSet.NONE;
     }
   }
 
-  void stopIdleTimer() {
-    idleTimer.cancel();
-  }
+
+
 
   /** Records the loss if {@code source} is the attempt whose locks the client relies on. */
   void recordAbort(Attempt source, SqlError error) {
@@ -134,7 +118,7 @@ final class HeldLocks implements LeaseTracker.Holder {
 
   void release() {
     leases.removeHolder(this);
-    stopIdleTimer();
+    
     heldTables = TableSet.NONE;
     recordEndOfRun();
   }
@@ -154,7 +138,8 @@ final class HeldLocks implements LeaseTracker.Holder {
         && transaction.isExplicit()
         && !transaction.getAttempt().isFinishing()
         && !InjectedFault.SKIP_FOREIGN_LOCK_CHECK.isEnabled()) {
-      abortAttempt(ClusterErrors.LOCKS_DRAINED);
+      recordLoss(ClusterErrors.LOCKS_DRAINED);
+transaction.getAttempt().fail(ClusterErrors.LOCKS_DRAINED);
     }
   }
 
@@ -195,10 +180,7 @@ final class HeldLocks implements LeaseTracker.Holder {
         });
   }
 
-  private void abortAttempt(SqlError error) {
-    recordLoss(error);
-    transaction.getAttempt().fail(error);
-  }
+
 
   private void recordLoss(SqlError error) {
     if (lossError == null) {

@@ -73,7 +73,7 @@ public final class LeasePlacement implements HomePlacement {
     this.transaction = transaction;
     prediction = new HomePrediction(leases, session);
     indirectLocks = new IndirectLocks(session, transaction);
-    locks = new HeldLocks(cluster, leases, session, transaction);
+    locks = new HeldLocks(cluster, leases, transaction);
   }
 
   @Override
@@ -200,10 +200,11 @@ public final class LeasePlacement implements HomePlacement {
 
   @Override
   public void requireHome() {
-    need = Need.REQUIRED;
-    if (transaction.runsAtReadCommitted() && !hasClaims()) {
-      addLeasedTables(TableSet.ALL);
-    }
+    if (transaction.runsAtReadCommitted() && !needsHome()) {
+// No analysis has shown what it writes.
+addLeasedTables(TableSet.ALL);
+}
+need = Need.REQUIRED;
   }
 
   @Override
@@ -296,14 +297,14 @@ public final class LeasePlacement implements HomePlacement {
     if (finish) {
       release();
     } else {
-      locks.recordBatchEnd(earlier.lockedTables(), delaysWriters());
+      locks.recordBatchEnd(earlier.lockedTables());
     }
   }
 
   /** Precedes each batch. */
   public void recordBatchStart() {
     batchStartNanos = cluster.getNanoTime();
-    locks.stopIdleTimer();
+    
   }
 
   private BatchPlan planBatch(Batch batch, boolean finish) {

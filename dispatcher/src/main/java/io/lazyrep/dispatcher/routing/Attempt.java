@@ -178,7 +178,7 @@ public final class Attempt {
       return;
     }
     sendRequest(
-        new ReplicaRequest.Run(id, start, laterRequiredVersion, operations, finish, lockUse, home),
+        new ReplicaRequest.Run(id, start, laterRequiredVersion, operations, finish, home == null ? lockUse : ReplicaRequest.LockUse.NONE, home),
         runListener);
   }
 

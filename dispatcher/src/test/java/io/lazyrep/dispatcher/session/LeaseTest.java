@@ -113,7 +113,9 @@ class LeaseTest {
   @ParameterizedTest
   @ValueSource(strings = {"SELECT seats", "SELECT error", "SAVEPOINT a", "COMMIT", "ROLLBACK"})
   void reportsATakeoverInTheReplyToTheNextMessage(String message) {
-    for (String begin : List.of("BEGIN", BEGIN_READ_COMMITTED)) {
+    // The wait for a missing analysis would take a barrier first.
+other.query(message);
+for (String begin : List.of("BEGIN", BEGIN_READ_COMMITTED)) {
       assertThat(client.query(begin + "; " + LOCK_SEAT)).endsWith("Z:T");
       // The deposed home does not know of it.
       certifier.nameHome(certifier.lease.homeId().equals("replica-1") ? "replica-2" : "replica-1");
@@ -307,18 +309,18 @@ class LeaseTest {
   }
 
   @Test
-  void delaysTheWritersOfABusyTableDuringABriefLeaseAndAbortsItsIdleOwner() {
+  void delaysTheWritersOfABusyTableDuringABriefLease() {
     makeSeatsBusy();
     client.query(BEGIN_READ_COMMITTED + "; UPDATE seats");
     assertThat(certifier.lease.briefTables()).isEqualTo(SEATS);
 
     other.startQuery("UPDATE seats");
 
-    assertThat(other.receiveForMillis(2500)).isEmpty();
-    assertThat(getHome().attempts).isEmpty();
+    assertThat(other.receiveForMillis(1500)).isEmpty();
+assertThat(client.query("COMMIT")).isEqualTo("C:COMMIT Z:I");
     certifier.setLeasedTables(TableSet.NONE, TableSet.NONE);
     assertThat(other.awaitReady()).isEqualTo("C:UPDATE Z:I");
-    assertThat(client.query("COMMIT")).isEqualTo("E:40001 Z:I");
+assertThat(certifier.submittedIds).as("submissions of the dispatcher").hasSize(1);
   }
 
   @Test

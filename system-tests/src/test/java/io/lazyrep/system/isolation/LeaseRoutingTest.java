@@ -1,0 +1,165 @@
+package io.lazyrep.system.isolation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.system.support.SharedClusters;
+import io.lazyrep.system.support.Sql;
+import io.lazyrep.system.support.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the clients of two dispatchers get under the home's lease. */
+class LeaseRoutingTest {
+  @RegisterExtension
+  static final SharedClusters CLUSTERS = new SharedClusters(builder -> builder.certifiers(1).set("dispatcher.home_lease", true));
+
+  private static final String LOCK_STOCK = "SELECT sold FROM stock WHERE id = 1 FOR UPDATE";
+  private static final String SELL = "UPDATE stock SET sold = sold + 1 WHERE id = 1";
+  private static final String READ_STOCK = "SELECT sold FROM stock WHERE id = 1";
+  private static final int SALE_COUNT = 20;
+
+  private final TestCluster cluster = CLUSTERS.get(EngineKind.POSTGRES);
+  private Connection first;
+  private Connection second;
+
+  @BeforeEach
+  void createStock() throws SQLException {
+    cluster.execute(
+        "DROP TABLE IF EXISTS stock",
+        "CREATE TABLE stock (id int PRIMARY KEY, sold int NOT NULL DEFAULT 0)",
+        "INSERT INTO stock VALUES (1), (2)");
+    first = cluster.connect(1);
+    second = cluster.connect(2);
+  }
+
+  @AfterEach
+  void closeSessions() throws SQLException {
+    first.close();
+    second.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"REPEATABLE READ", "READ COMMITTED"})
+  void aRowLockExcludesTheSessionOfAnotherDispatcher(String level) throws SQLException {
+    executeEach(first, "BEGIN ISOLATION LEVEL " + level, "SELECT now()", LOCK_STOCK);
+    Sql.execute(second, "SET default_transaction_isolation = '" + level + "'");
+
+    Sql.assertFails(second, LOCK_STOCK + " NOWAIT", "55P03");
+    Sql.execute(second, "SET lock_timeout = 100");
+    Sql.assertFails(second, SELL, "55P03");
+
+    executeEach(first, SELL, "COMMIT");
+    assertThat(Sql.queryValue(second, LOCK_STOCK + " NOWAIT")).isEqualTo("1");
+  }
+
+  @Test
+  void concurrentSalesAtReadCommittedAllSucceed() throws SQLException {
+    List<CompletableFuture<Void>> sellers =
+        IntStream.range(0, 4)
+            .mapToObj(index -> CompletableFuture.runAsync(() -> sellWithLocks(1 + index % 2), task -> new Thread(task).start()))
+            .toList();
+    sellers.forEach(CompletableFuture::join);
+
+    assertThat(Sql.queryValue(first, READ_STOCK)).isEqualTo(Integer.toString(4 * SALE_COUNT));
+    cluster.assertReplicasIdentical();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"REPEATABLE READ", "READ COMMITTED"})
+  void aClientThatIsAloneMigratesWithoutAConflict(String level) throws SQLException {
+    executeEach(
+        first,
+        "BEGIN ISOLATION LEVEL " + level,
+        "SELECT clock_timestamp()",
+        "CREATE SCHEMA jobs",
+        "CREATE TABLE jobs.queue (id serial PRIMARY KEY, stock_id int REFERENCES stock)",
+        "INSERT INTO jobs.queue (stock_id) VALUES (1) RETURNING id",
+        "COMMIT",
+        "BEGIN ISOLATION LEVEL " + level,
+        "SELECT clock_timestamp()",
+        "LOCK TABLE jobs.queue",
+        "DO $$ BEGIN EXECUTE 'ALTER TABLE jobs.queue ADD COLUMN note text'; END $$",
+        "UPDATE jobs.queue SET note = 'migrated'",
+        SELL,
+        "COMMIT");
+
+    assertThat(Sql.queryValue(second, "SELECT note FROM jobs.queue")).isEqualTo("migrated");
+    Sql.execute(second, "DROP SCHEMA jobs CASCADE");
+    cluster.assertReplicasIdentical();
+  }
+
+  @Test
+  void aTableLockPrecedesTheSnapshot() throws Exception {
+    executeEach(first, "BEGIN", "LOCK TABLE stock", SELL);
+    Sql.execute(second, "BEGIN");
+    Sql.assertFails(second, "LOCK TABLE stock NOWAIT", "55P03");
+    executeEach(second, "ROLLBACK", "BEGIN");
+    CompletableFuture<String> waiter = Sql.startStatement(second, "LOCK TABLE stock");
+
+    Sql.execute(first, "COMMIT");
+
+    assertThat(waiter.get()).isEmpty();
+    executeEach(second, SELL, "COMMIT");
+    assertThat(Sql.queryValue(first, READ_STOCK)).isEqualTo("2");
+  }
+
+  @Test
+  void theRollbackOfAHolderReportsATakeover() throws SQLException {
+    executeEach(first, "BEGIN", LOCK_STOCK);
+    String home = Sql.queryValue(first, "SHOW lazyrep.last_replica");
+    cluster.pause(home);
+    try {
+      Sql.execute(second, LOCK_STOCK + " NOWAIT");
+    } finally {
+      cluster.resume(home);
+    }
+
+    Sql.assertFails(first, "ROLLBACK", "40001");
+
+    Sql.execute(first, SELL);
+    assertThat(Sql.queryValue(second, READ_STOCK)).isEqualTo("1");
+    cluster.waitUntilUp(home);
+  }
+
+  @Test
+  void theRollbackOfAWriterElsewhereReportsADrain() throws SQLException {
+    Sql.execute(first, LOCK_STOCK);
+    String home = Sql.queryValue(first, "SHOW lazyrep.last_replica");
+    cluster.execute("CREATE TABLE shows (id int PRIMARY KEY)");
+    Sql.execute(second, "SET lazyrep.replica = '" + (home.equals("replica-1") ? "replica-2" : "replica-1") + "'");
+    executeEach(second, "BEGIN", "INSERT INTO shows VALUES (1)");
+
+    executeEach(first, "BEGIN ISOLATION LEVEL READ COMMITTED", "INSERT INTO shows VALUES (1)");
+
+    Sql.assertFails(second, "ROLLBACK", "40001");
+    executeEach(first, "COMMIT", "DROP TABLE shows");
+  }
+
+  private void sellWithLocks(int dispatcherNumber) {
+    try (Connection connection = cluster.connect(dispatcherNumber)) {
+      for (int count = 0; count < SALE_COUNT; count++) {
+        Sql.execute(connection, "BEGIN ISOLATION LEVEL READ COMMITTED");
+        int sold = Integer.parseInt(Sql.queryValue(connection, LOCK_STOCK));
+        executeEach(connection, "UPDATE stock SET sold = " + (sold + 1) + " WHERE id = 1", "COMMIT");
+      }
+    } catch (SQLException exception) {
+      throw new IllegalStateException(exception);
+    }
+  }
+
+  private static void executeEach(Connection connection, String... statements) throws SQLException {
+    for (String statement : statements) {
+      Sql.execute(connection, statement);
+    }
+  }
+}
