@@ -5,7 +5,6 @@ import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.lease.Lease;
 import io.lazyrep.core.lease.TableSet;
-import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.dispatcher.model.ClusterErrors;
 import io.lazyrep.dispatcher.routing.Attempt;
@@ -37,11 +36,10 @@ final class HeldLocks implements LeaseTracker.Holder {
   private @Nullable ReplicaConnection runReplica;
   private @Nullable SqlError lossError;
 
-  HeldLocks(
-      ClusterAccess cluster, LeaseTracker leases,  Transaction transaction) {
+  HeldLocks(ClusterAccess cluster, LeaseTracker leases, Transaction transaction) {
     this.cluster = cluster;
     this.leases = leases;
-    
+
     this.transaction = transaction;
   }
 
@@ -79,9 +77,6 @@ final class HeldLocks implements LeaseTracker.Holder {
     }
   }
 
-
-
-
   /** Records the loss if {@code source} is the attempt whose locks the client relies on. */
   void recordAbort(Attempt source, SqlError error) {
     if (source == transaction.findAttempt() && mayHoldLocks() && !transaction.awaitsReplay()) {
@@ -118,7 +113,7 @@ final class HeldLocks implements LeaseTracker.Holder {
 
   void release() {
     leases.removeHolder(this);
-    
+
     heldTables = TableSet.NONE;
     recordEndOfRun();
   }
@@ -139,7 +134,7 @@ final class HeldLocks implements LeaseTracker.Holder {
         && !transaction.getAttempt().isFinishing()
         && !InjectedFault.SKIP_FOREIGN_LOCK_CHECK.isEnabled()) {
       recordLoss(ClusterErrors.LOCKS_DRAINED);
-transaction.getAttempt().fail(ClusterErrors.LOCKS_DRAINED);
+      transaction.getAttempt().fail(ClusterErrors.LOCKS_DRAINED);
     }
   }
 
@@ -179,8 +174,6 @@ transaction.getAttempt().fail(ClusterErrors.LOCKS_DRAINED);
           }
         });
   }
-
-
 
   private void recordLoss(SqlError error) {
     if (lossError == null) {

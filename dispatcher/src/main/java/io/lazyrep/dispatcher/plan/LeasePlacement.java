@@ -201,10 +201,10 @@ public final class LeasePlacement implements HomePlacement {
   @Override
   public void requireHome() {
     if (transaction.runsAtReadCommitted() && !needsHome()) {
-// No analysis has shown what it writes.
-addLeasedTables(TableSet.ALL);
-}
-need = Need.REQUIRED;
+      // No analysis has shown what it writes.
+      addLeasedTables(TableSet.ALL);
+    }
+    need = Need.REQUIRED;
   }
 
   @Override
@@ -304,7 +304,6 @@ need = Need.REQUIRED;
   /** Precedes each batch. */
   public void recordBatchStart() {
     batchStartNanos = cluster.getNanoTime();
-    
   }
 
   private BatchPlan planBatch(Batch batch, boolean finish) {

@@ -178,7 +178,14 @@ public final class Attempt {
       return;
     }
     sendRequest(
-        new ReplicaRequest.Run(id, start, laterRequiredVersion, operations, finish, home == null ? lockUse : ReplicaRequest.LockUse.NONE, home),
+        new ReplicaRequest.Run(
+            id,
+            start,
+            laterRequiredVersion,
+            operations,
+            finish,
+            home == null ? lockUse : ReplicaRequest.LockUse.NONE,
+            home),
         runListener);
   }
 

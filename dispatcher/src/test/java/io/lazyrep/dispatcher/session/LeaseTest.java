@@ -114,8 +114,8 @@ class LeaseTest {
   @ValueSource(strings = {"SELECT seats", "SELECT error", "SAVEPOINT a", "COMMIT", "ROLLBACK"})
   void reportsATakeoverInTheReplyToTheNextMessage(String message) {
     // The wait for a missing analysis would take a barrier first.
-other.query(message);
-for (String begin : List.of("BEGIN", BEGIN_READ_COMMITTED)) {
+    other.query(message);
+    for (String begin : List.of("BEGIN", BEGIN_READ_COMMITTED)) {
       assertThat(client.query(begin + "; " + LOCK_SEAT)).endsWith("Z:T");
       // The deposed home does not know of it.
       certifier.nameHome(certifier.lease.homeId().equals("replica-1") ? "replica-2" : "replica-1");
@@ -317,10 +317,10 @@ for (String begin : List.of("BEGIN", BEGIN_READ_COMMITTED)) {
     other.startQuery("UPDATE seats");
 
     assertThat(other.receiveForMillis(1500)).isEmpty();
-assertThat(client.query("COMMIT")).isEqualTo("C:COMMIT Z:I");
+    assertThat(client.query("COMMIT")).isEqualTo("C:COMMIT Z:I");
     certifier.setLeasedTables(TableSet.NONE, TableSet.NONE);
     assertThat(other.awaitReady()).isEqualTo("C:UPDATE Z:I");
-assertThat(certifier.submittedIds).as("submissions of the dispatcher").hasSize(1);
+    assertThat(certifier.submittedIds).as("submissions of the dispatcher").hasSize(1);
   }
 
   @Test

@@ -21,7 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What the clients of two dispatchers get under the home's lease. */
 class LeaseRoutingTest {
   @RegisterExtension
-  static final SharedClusters CLUSTERS = new SharedClusters(builder -> builder.certifiers(1).set("dispatcher.home_lease", true));
+  static final SharedClusters CLUSTERS =
+      new SharedClusters(builder -> builder.certifiers(1).set("dispatcher.home_lease", true));
 
   private static final String LOCK_STOCK = "SELECT sold FROM stock WHERE id = 1 FOR UPDATE";
   private static final String SELL = "UPDATE stock SET sold = sold + 1 WHERE id = 1";
@@ -66,7 +67,10 @@ class LeaseRoutingTest {
   void concurrentSalesAtReadCommittedAllSucceed() throws SQLException {
     List<CompletableFuture<Void>> sellers =
         IntStream.range(0, 4)
-            .mapToObj(index -> CompletableFuture.runAsync(() -> sellWithLocks(1 + index % 2), task -> new Thread(task).start()))
+            .mapToObj(
+                index ->
+                    CompletableFuture.runAsync(
+                        () -> sellWithLocks(1 + index % 2), task -> new Thread(task).start()))
             .toList();
     sellers.forEach(CompletableFuture::join);
 
@@ -136,7 +140,9 @@ class LeaseRoutingTest {
     Sql.execute(first, LOCK_STOCK);
     String home = Sql.queryValue(first, "SHOW lazyrep.last_replica");
     cluster.execute("CREATE TABLE shows (id int PRIMARY KEY)");
-    Sql.execute(second, "SET lazyrep.replica = '" + (home.equals("replica-1") ? "replica-2" : "replica-1") + "'");
+    Sql.execute(
+        second,
+        "SET lazyrep.replica = '" + (home.equals("replica-1") ? "replica-2" : "replica-1") + "'");
     executeEach(second, "BEGIN", "INSERT INTO shows VALUES (1)");
 
     executeEach(first, "BEGIN ISOLATION LEVEL READ COMMITTED", "INSERT INTO shows VALUES (1)");
@@ -150,7 +156,8 @@ class LeaseRoutingTest {
       for (int count = 0; count < SALE_COUNT; count++) {
         Sql.execute(connection, "BEGIN ISOLATION LEVEL READ COMMITTED");
         int sold = Integer.parseInt(Sql.queryValue(connection, LOCK_STOCK));
-        executeEach(connection, "UPDATE stock SET sold = " + (sold + 1) + " WHERE id = 1", "COMMIT");
+        executeEach(
+            connection, "UPDATE stock SET sold = " + (sold + 1) + " WHERE id = 1", "COMMIT");
       }
     } catch (SQLException exception) {
       throw new IllegalStateException(exception);
