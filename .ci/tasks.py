@@ -31,13 +31,11 @@ ON_SALE_CORE_COUNT = 8
 LARGE_CORE_COUNT = 4
 SMALL_CORE_COUNT = 2
 LARGE_TASKS = re.compile(r"lint-java|readme|system-tests\.|python\.(shared|stalls|verification)\.")
-PYTHON_TIMEOUT_SECONDS = 900
 
 
-def create_task(name: str, command: Sequence[str], environment: Mapping[str, str] | None = None,
-                timeout_seconds: float = Task.timeout_seconds) -> Task:
+def create_task(name: str, command: Sequence[str], environment: Mapping[str, str] | None = None) -> Task:
     core_count = LARGE_CORE_COUNT if LARGE_TASKS.match(name) else SMALL_CORE_COUNT
-    return Task(name, command, core_count, OUTPUT_DIRECTORY / name, environment or {}, timeout_seconds)
+    return Task(name, command, core_count, OUTPUT_DIRECTORY / name, environment or {})
 
 
 def create_build_task(core_count: int) -> Task:
@@ -124,4 +122,4 @@ def list_python_tasks(newest_environment: Mapping[str, str]) -> Iterator[Task]:
 def create_pytest_task(name: str, paths: Sequence[pathlib.Path], environment: Mapping[str, str]) -> Task:
     command = [*PYTHON, "-m", "pytest", "-q", f"--junitxml={OUTPUT_DIRECTORY / name}/TEST-pytest.xml",
                *map(str, paths)]
-    return create_task(name, command, environment, PYTHON_TIMEOUT_SECONDS)
+    return create_task(name, command, environment)

@@ -63,6 +63,9 @@ needs about four cores, and tests with the on-sale get eight. Their rate and lim
 into an assertion. A wrong guess: that every helper's result went straight to the script's result. Two tests inspected
 it in a loop.
 
+An expected failure is strict unless its marker names a race. Some still name one: most are lock bugs that the home lease
+is meant to remove, or damaged disks, and nobody has forced them or shown that they are deterministic.
+
 Most of their sleeps are the duration of a fault or the pace of a client, and stay. Replacing a sleep by a poll of
 `pg_stat_activity` was tried and reverted where the state lasts only 4 s: a missed poll fails the test, whereas a short
 sleep only misses the trigger once.

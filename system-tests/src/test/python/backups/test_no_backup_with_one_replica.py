@@ -16,7 +16,7 @@ from support.nodes import read_metric
 from support.waiting import wait_until
 
 
-@known_issue("no base backup was stored within", race="the order of the sessions is not forced")
+@known_issue("no base backup was stored within")
 @pytest.mark.cluster(engine="embedded", dispatchers=1, settings=BACKUP_SETTINGS)
 def test_no_backup_with_one_replica(cluster):
     http_port = cluster.get_node("certifier-1")["http_port"]

@@ -20,7 +20,7 @@ SCHEMA = """
 STATEMENTS = ["DO $$BEGIN TRUNCATE sales_2; END$$", "ALTER TABLE sales ATTACH PARTITION sales_3 FOR VALUES IN (3)"]
 
 
-@known_issue("SQLSTATEs, where None is success: .*'55P03'", race="the order of the sessions is not forced")
+@known_issue("SQLSTATEs, where None is success: .*'55P03'", race="the load may end before the other statements begin")
 @pytest.mark.cluster(dispatchers=1)
 def test_attach_waits_for_partition_load(cluster):
     cluster.execute(SCHEMA)

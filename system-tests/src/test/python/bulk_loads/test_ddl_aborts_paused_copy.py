@@ -15,10 +15,9 @@ from support.known_issues import known_issue
 MAX_PAUSE_SECONDS = 10
 
 
-@known_issue("the COPY got 40001", race="the order of the sessions is not forced")
+@known_issue("the COPY got 40001", race="the DDL may not start within the pause")
 def test_ddl_aborts_paused_copy():
-    settings = {}
-    with Cluster(replicas=1, dispatchers=1, settings=settings) as cluster, \
+    with Cluster(replicas=1, dispatchers=1) as cluster, \
             concurrent.futures.ThreadPoolExecutor(1) as executor:
         cluster.retry_transaction("""
             CREATE TABLE events (region int) PARTITION BY LIST (region);

@@ -17,7 +17,7 @@ from support.waiting import wait_for_result
 DDL_TIMEOUT_SECONDS = 20
 
 
-@known_issue("the COPY got 40001", race="the order of the sessions is not forced")
+@known_issue("the COPY got 40001", race="the DDL may not start before its timeout")
 @pytest.mark.cluster(replicas=1, dispatchers=1, settings={"dispatcher.fence_idle_timeout_ms": 600_000})
 def test_drop_index_aborts_copy(cluster):
     statement = "DROP INDEX by_region"

@@ -12,7 +12,7 @@ from support.slow_copy import run_during_copy
 OPTIONS = "ALTER TABLE p2 SET (fillfactor = 60)"
 
 
-@known_issue(".*'40001 could not serialize access", race="the order of the sessions is not forced")
+@known_issue(".*'40001 could not serialize access", race="the COPY may end before the DDL")
 @pytest.mark.cluster(dispatchers=1)
 def test_table_options_with_other_ddl_abort_copy(cluster):
     cluster.retry_transaction("""CREATE TABLE p (id int PRIMARY KEY, v text) PARTITION BY RANGE (id);

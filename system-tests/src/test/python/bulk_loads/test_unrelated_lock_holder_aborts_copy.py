@@ -9,7 +9,7 @@ from support.known_issues import known_issue
 from support.slow_copy import run_during_copy
 
 
-@known_issue(".*'40001 could not serialize access", race="the order of the sessions is not forced")
+@known_issue(".*'40001 could not serialize access", race="the COPY may end before the DDL")
 @pytest.mark.cluster(replicas=1, dispatchers=1)
 def test_unrelated_lock_holder_aborts_copy(cluster):
     handler = "EXCEPTION WHEN no_data_found THEN RETURN NULL;"

@@ -43,7 +43,7 @@ def run_round(port, process_ids):
         time.sleep(1)
         with pause_processes(process_ids):
             stop_event.set()
-            time.sleep(6 if process_ids else 0)
+            time.sleep(6)
     time.sleep(1)
     wrong_results = []
     for connection, future in zip(connections, futures):

@@ -18,8 +18,7 @@ INCREMENT = "UPDATE shows SET sold = sold + 1 WHERE id = {}"
 
 
 def test_group_waits_for_unrelated_lock():
-    settings = {}
-    with Cluster(settings=settings) as cluster:
+    with Cluster() as cluster:
         cluster.execute("CREATE TABLE shows (id int PRIMARY KEY, sold int)")
         cluster.execute("INSERT INTO shows SELECT id, 0 FROM generate_series(1, 5) id")
         holder = cluster.connect()

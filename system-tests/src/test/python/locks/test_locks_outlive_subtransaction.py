@@ -28,7 +28,7 @@ def test_locks_outlive_subtransaction(cluster):
     cluster.execute("CREATE TABLE seats (id int PRIMARY KEY)")
     with contextlib.closing(cluster.connect()) as holder, contextlib.closing(cluster.connect()) as other:
         for name, (holder_sql, probe_sql) in CASES.items():
-            execute(holder, f"BEGIN; {holder_sql}" + (""))
+            execute(holder, f"BEGIN; {holder_sql}")
             if try_execute(other, f"BEGIN; {probe_sql}")[0] != [(True,)]:
                 held_locks.append(name)
             execute(other, "ROLLBACK")

@@ -23,7 +23,7 @@ def require_conflict(connection, sql):
         raise RuntimeError(f"no conflict in: {sql}")
 
 
-@known_issue(r"the conflicts are \{'north.seats': 2\}", race="the order of the sessions is not forced")
+@known_issue(r"the conflicts are \{'north.seats': 2\}")
 @pytest.mark.cluster(dispatchers=1)
 def test_conflict_counts_for_other_schema(cluster):
     for schema in ("north", "south"):

@@ -18,7 +18,7 @@ NOTICE_TIMEOUT_SECONDS = 5
 ROUTINE_SECONDS = 60
 
 
-@known_issue("no notice while its routine runs", race="the order of the sessions is not forced")
+@known_issue("no notice while its routine runs")
 def test_notice_waits_for_statement():
     with Cluster(replicas=1, dispatchers=1) as cluster:
         cluster.wait_for_replica(1)

@@ -13,8 +13,7 @@ from support.nodes import delete_shared_memory_record, kill_nodes, start_nodes
 from support.sql import execute_with_retry
 
 
-@known_issue(r"no commit within \d+ s: .*confirm that this disk is current",
-             race="the order of the sessions is not forced")
+@known_issue(r"no commit within \d+ s: .*confirm that this disk is current")
 @pytest.mark.cluster(engine="embedded", replicas=1, certifiers=3, dispatchers=1)
 def test_majority_after_reboot(cluster):
     cluster.execute("CREATE TABLE seats (id int PRIMARY KEY, holder int)")

@@ -20,7 +20,7 @@ from support.waiting import wait_until
 ROW_COUNT = 150
 
 
-@known_issue("certifier-3 exited with OutOfMemoryError", race="the order of the sessions is not forced")
+@known_issue("certifier-3 exited with OutOfMemoryError", race="it depends on the pace of the collector")
 @pytest.mark.cluster(engine="embedded", replicas=1, certifiers=3, dispatchers=1, java_options="-Xmx3g")
 def test_small_heap_certifier_cannot_catch_up(cluster):
     cluster.run_command("cluster", "stop-node", "certifier-3")
