@@ -2,6 +2,7 @@ package io.lazyrep.engine.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.changes.Changes;
 import io.lazyrep.engine.postgres.changes.Step;
@@ -42,6 +43,59 @@ class ObjectIdTest {
 
     assertThat(PAIR.queryRows(LIST_IDS)).hasSizeGreaterThan(50);
     assertIntactSchema(expected);
+  }
+
+  @Test
+  void objectsKeepTheIdsThatTheirTransactionHasSeen() throws IOException {
+    List<String> statements = new ArrayList<>(List.of(readStatements("schema.sql")));
+    statements.add("CREATE FUNCTION noop() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN END'");
+    statements.add("CREATE TRIGGER noop AFTER DELETE ON shows EXECUTE FUNCTION noop()");
+    statements.add("CREATE STATISTICS pairs ON id, good FROM shows");
+    String listIds =
+        """
+        SELECT catalog_id::text, object_id FROM (
+          SELECT tableoid::regclass, oid FROM pg_class WHERE relnamespace = 'public'::regnamespace
+          UNION ALL SELECT tableoid, oid FROM pg_type WHERE typnamespace = 'public'::regnamespace
+          UNION ALL SELECT tableoid, oid FROM pg_proc WHERE proname = 'noop'
+          UNION ALL SELECT tableoid, oid FROM pg_constraint WHERE connamespace = 'public'::regnamespace
+          UNION ALL SELECT tableoid, oid FROM pg_trigger WHERE tgname !~ 'lazyrep'
+          UNION ALL SELECT tableoid, oid FROM pg_rewrite
+            WHERE ev_class IN (SELECT oid FROM pg_class WHERE relnamespace = 'public'::regnamespace)
+          UNION ALL SELECT tableoid, oid FROM pg_enum UNION ALL SELECT tableoid, oid FROM pg_policy
+          UNION ALL SELECT tableoid, oid FROM pg_statistic_ext
+        ) objects (catalog_id, object_id) WHERE catalog_id <> 'pg_class'::regclass OR object_id::regclass::text <> 'seen'
+        """;
+    statements.add(0, "CREATE TABLE seen (catalog_name text, id oid)");
+    statements.add("INSERT INTO seen " + listIds);
+
+    PAIR.commit(statements.toArray(String[]::new));
+
+    assertThat(PAIR.queryRows("SELECT DISTINCT catalog_name FROM seen ORDER BY 1")).hasSize(9);
+    assertThat(PAIR.queryRows("TABLE seen ORDER BY 1, 2"))
+        .isEqualTo(PAIR.queryRows(listIds + " ORDER BY 1, 2"));
+    checkCatalogs();
+  }
+
+  @Test
+  void numbersAddedEnumValueAndKeepsItUnusableUntilCommit() {
+    PAIR.commit("CREATE TYPE size AS ENUM ('small', 'large')");
+    String addition = "ALTER TYPE size ADD VALUE 'medium' BEFORE 'large'";
+    assertThat(PAIR.getSqlState(addition, "SELECT 'medium'::size")).isEqualTo("55P04");
+    PAIR.commit(addition);
+    assertThat(PAIR.queryRows("SELECT oid FROM pg_enum ORDER BY enumlabel")).hasSize(3);
+    assertThat(PAIR.queryRows("SELECT unnest('{large,medium,small}'::size[]) ORDER BY 1"))
+        .containsExactly("small", "medium", "large");
+  }
+
+  @Test
+  void skipsAssignedIdsThatTheCounterHasLost() {
+    long firstId = ReplicaPair.NEXT_OBJECT_ID.get();
+    PAIR.commit("CREATE TABLE earlier (id int PRIMARY KEY)");
+    long lastId = ReplicaPair.NEXT_OBJECT_ID.get() - 1;
+    PAIR.commit("DROP TABLE earlier");
+    ReplicaPair.NEXT_OBJECT_ID.set(firstId);
+    PAIR.commit("CREATE TABLE later ()");
+    assertThat(PAIR.queryRows("SELECT 'later'::regclass::oid > " + lastId)).containsExactly("t");
   }
 
   @Test
@@ -89,11 +143,13 @@ class ObjectIdTest {
   void keepsIndexesInOrderOfCreation() {
     String list =
         "SELECT indexrelid::regclass FROM pg_index WHERE indrelid = 't'::regclass ORDER BY indexrelid";
-    commitWithSetting(
-        "\"lazyrep_internal.first_object_id\": \"2110000000\"",
-        "CREATE TABLE t (z int UNIQUE, id int PRIMARY KEY, a int UNIQUE)");
+    PAIR.commit("CREATE TABLE t (z int UNIQUE, id int PRIMARY KEY, a int UNIQUE)");
     PAIR.commit("CREATE UNIQUE INDEX later ON t (a, z)");
     assertThat(PAIR.queryRows(list)).containsExactly("t_pkey", "t_z_key", "t_a_key", "later");
+    commitWithSetting(
+        "\"lazyrep_internal.first_object_id\": \"2073741823\"", "CREATE TABLE old (a int UNIQUE)");
+    PAIR.commit("CREATE UNIQUE INDEX newer ON old (a)");
+    assertThat(PAIR.queryRows(list.replace("'t'", "'old'"))).containsExactly("old_a_key", "newer");
 
     PAIR.commit("INSERT INTO t VALUES (1, 1, 1)", "ALTER TABLE t ALTER z TYPE bigint");
     PAIR.commit("ALTER TABLE t ALTER a TYPE int", "CREATE TABLE copy (LIKE t INCLUDING ALL)");
@@ -184,7 +240,7 @@ class ObjectIdTest {
             "CREATE DOMAIN price AS numeric(12, 4)",
             "CREATE TABLE t (price price)",
             "INSERT INTO t VALUES (1.2345)")) {
-      commitWithSetting("\"lazyrep_internal.first_object_id\": \"2100000000\"", statement);
+      commitWithSetting("\"lazyrep_internal.first_object_id\": \"2060000000\"", statement);
     }
     assertThat(PAIR.queryRows("TABLE t")).containsExactly("1.2345");
   }
@@ -197,7 +253,9 @@ class ObjectIdTest {
         BEGIN;
         SET LOCAL lazyrep_internal.fillfactor = 100;
         SELECT lazyrep_internal.apply_ddl(
-            '{"role": "lazyrep"}' || lazyrep_internal.propose_object_ids(), 'CREATE TABLE public.t ()', true);
+            jsonb_build_object('role', 'lazyrep', 'lazyrep_internal.object_ids',
+                jsonb_build_object(left(md5('pg_type public.t'), 16) || 1, 2050000000)),
+            'CREATE TABLE public.t ()', true);
         DO $$ BEGIN ASSERT 'public.t'::regtype::bigint < 1 << 30; END $$;
         ROLLBACK
         """);
@@ -250,7 +308,7 @@ class ObjectIdTest {
     executeAsAgent(PAIR.second, readScript("check-catalogs.sql"));
   }
 
-  /** Commits {@code statements} with {@code setting} in the place of each first object id. */
+  /** Commits {@code statements} with {@code setting} in the place of the ids of each step. */
   private static void commitWithSetting(String setting, String... statements) {
     Writeset captured = PAIR.first.capture(statements);
     List<Step> steps =
@@ -261,7 +319,7 @@ class ObjectIdTest {
                         ? new Step.Ddl(
                             ddl.settings()
                                 .replaceFirst(
-                                    "\"lazyrep_internal.first_object_id\": \"\\d+\"", setting),
+                                    "\"lazyrep_internal.object_ids\": \\{[^}]*}", setting),
                             ddl.sql())
                         : step)
             .toList();

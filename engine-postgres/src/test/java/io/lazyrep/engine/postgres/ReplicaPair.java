@@ -2,6 +2,14 @@ package io.lazyrep.engine.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.core.certification.client.ObjectIds;
+import io.lazyrep.engine.postgres.calls.TransactionCalls;
+import io.lazyrep.pgwire.ErrorFields;
+import io.netty.buffer.ByteBuf;
+import java.io.UncheckedIOException;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.concurrent.atomic.AtomicLong;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.TableAccess;
@@ -41,6 +49,8 @@ import org.junit.jupiter.api.extension.ExtensionContext;
  * starts with an empty schema {@code public}.
  */
 final class ReplicaPair implements BeforeAllCallback, BeforeEachCallback, AfterAllCallback {
+  static final AtomicLong NEXT_OBJECT_ID = new AtomicLong(ObjectIds.FIRST_ID);
+
   /** One server with a client connection. */
   static final class Node {
     final TestPostgres server;
@@ -54,6 +64,26 @@ final class ReplicaPair implements BeforeAllCallback, BeforeEachCallback, AfterA
       database = openDatabase();
       client =
           server.await(() -> connector.connect("lazyrep", Map.of(SessionSettings.IS_AGENT, "on")));
+      client.setNoticeListener(this::answerCall);
+    }
+
+    /** Stands in for the agent and the certifier's counter of object ids. */
+    private void answerCall(ByteBuf message) {
+      ErrorFields notice = ErrorFields.read(message.slice().skipBytes(WireFormat.HEADER_BYTES));
+      if (TransactionCalls.isCall(notice) && notice.getMessage().startsWith("object_ids ")) {
+        long firstId = NEXT_OBJECT_ID.getAndAdd(Long.parseLong(notice.getMessage().split(" ", 2)[1]));
+        Path file = connector.getSocketDirectory().resolve("reply.new");
+        try {
+          Files.writeString(file, notice.fields().get('D') + firstId);
+          Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+          Files.move(
+              file,
+              file.resolveSibling("reply." + client.getProcessId()),
+              StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException exception) {
+          throw new UncheckedIOException(exception);
+        }
+      }
     }
 
     private ReplicatedDatabase openDatabase() {

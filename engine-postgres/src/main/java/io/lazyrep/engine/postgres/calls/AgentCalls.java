@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.calls;
 
+import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.message.SequenceDefinition;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.engine.postgres.catalog.RelationChanges;
@@ -34,6 +35,7 @@ public final class AgentCalls {
 
   private final SessionDirectory sessionDirectory;
   private final BackendSessions backendSessions;
+  private final CertifierClient certifier;
   private final Path socketDirectory;
   private final SequenceAllocator sequences;
   private @Nullable SequenceRefresher refresher;
@@ -43,6 +45,7 @@ public final class AgentCalls {
     sessionDirectory = context.sessions();
     this.backendSessions = backendSessions;
     sessionDirectory.setBackendSource(backendSessions::listActivities);
+    certifier = context.certifier();
     this.socketDirectory = socketDirectory;
     sequences = context.createSequenceAllocator();
   }
@@ -84,6 +87,10 @@ public final class AgentCalls {
 
   public SessionDirectory getSessionDirectory() {
     return sessionDirectory;
+  }
+
+  CertifierClient getCertifier() {
+    return certifier;
   }
 
   BackendSessions getBackendSessions() {

@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres.calls;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.core.certification.client.ObjectIds;
 import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.certification.message.SequenceDefinition;
 import io.lazyrep.core.certification.message.SessionId;
@@ -136,6 +137,12 @@ public final class TransactionCalls {
       case "lastval" -> reply.accept(sequences.getLastValue());
       case "transaction_id" -> replyWithTransactionId(reply);
       case "socket_addresses" -> reply.accept(formatAddresses(listener.getAddresses()));
+      case "object_ids" ->
+          ObjectIds.reserveIds(
+              shared.getCertifier(),
+              session,
+              Long.parseLong(fields[1]),
+              firstId -> reply.accept(Long.toString(firstId)));
       case "session" -> new SessionCalls(shared, session, listener).handleCall(fields, reply);
       case "lock" ->
           callLock(

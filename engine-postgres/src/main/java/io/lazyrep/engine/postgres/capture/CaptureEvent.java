@@ -49,7 +49,7 @@ record CaptureEvent(
   /** The settings and whether it is nested; then the statement or its context. */
   static final char DDL_START = '[';
 
-  /** The action and the replacement for {@code DdlResolver}. */
+  /** The action and the replacement for {@code DdlResolver}; then the ids of new objects. */
   static final char DDL_END = ']';
 
   /** The bytes of table data that a command has read, from {@code ddl-work.sql}. */

@@ -63,12 +63,20 @@ final class StepBuilder {
                     new String(Objects.requireNonNull(event.first()), StandardCharsets.UTF_8)
                         .split("\0", -1)));
         if (sql != null) {
-          ddlSteps.put(event, new Step.Ddl(start.getText(0), sql));
+          ddlSteps.put(event, new Step.Ddl(formatSettings(start, event), sql));
         }
       }
     }
     resolver.verifyScripts();
     changesSchema = !ddlSteps.isEmpty();
+  }
+
+  /** Adds the ids of the command's new objects to the JSON object of its settings. */
+  private static String formatSettings(CaptureEvent start, CaptureEvent end) {
+    String settings = start.getText(0);
+    return end.second() == null
+        ? settings
+        : "{\"lazyrep_internal.object_ids\": " + end.getSecondText() + ", " + settings.substring(1);
   }
 
   boolean changesSchema() {

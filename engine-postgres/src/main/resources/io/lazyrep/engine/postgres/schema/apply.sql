@@ -367,7 +367,7 @@ DECLARE
     first_id oid := lazyrep_internal.take_oid();
     last_id oid;
     fillfactor integer := current_setting('lazyrep_internal.fillfactor');
-    -- From record_index_order. run_as resets the setting.
+    -- Only steps of format 4 have it. run_as resets the setting.
     index_order jsonb := nullif(current_setting('lazyrep_internal.index_order', true), '');
     table_id regclass;
 BEGIN

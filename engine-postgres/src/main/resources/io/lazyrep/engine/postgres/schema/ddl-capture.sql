@@ -86,7 +86,8 @@ BEGIN
     END IF;
 END $$;
 
--- The source is the statement itself, or the error context of a nested one, which quotes it.
+-- The source is the statement itself, or the error context of a nested one, which quotes it. The event
+-- also has the position of the server's id counter.
 CREATE OR REPLACE FUNCTION lazyrep_internal.record_ddl_start(
     settings text, is_nested boolean, source text)
 RETURNS void LANGUAGE plpgsql AS $$
@@ -94,8 +95,8 @@ BEGIN
     PERFORM lazyrep_internal.capture_shared_objects();
     PERFORM lazyrep_internal.record_table_names();
     PERFORM lazyrep_internal.record_table_locks('');
-    INSERT INTO lazyrep_internal.events (kind, first_value, second_value)
-    VALUES ('[',
+    INSERT INTO lazyrep_internal.events (kind, relation_id, first_value, second_value)
+    VALUES ('[', lazyrep_internal.take_oid(),
         lazyrep_internal.encode_fields(lazyrep_internal.add_local_roles(settings::jsonb, source)::text, is_nested::text),
         convert_to(source, 'UTF8'));
     IF source ~* '\malter\M.*\mtype\M' THEN
@@ -135,8 +136,7 @@ BEGIN
     THEN
         LOCK TABLE lazyrep_internal.name_generation_lock IN ACCESS SHARE MODE;
     END IF;
-    PERFORM lazyrep_internal.record_ddl_start(
-        (current_setting('lazyrep_internal.ddl_settings')::jsonb || lazyrep_internal.propose_object_ids())::text,
+    PERFORM lazyrep_internal.record_ddl_start(current_setting('lazyrep_internal.ddl_settings'),
         context IS NOT NULL, coalesce(context, current_query()));
     PERFORM lazyrep_internal.start_work_measurement(TG_TAG, coalesce(context, current_query()));
 END $$;
@@ -198,6 +198,8 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.on_ddl_end() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER @OUTPUT_SETTINGS@ @EVENT_PLANNER_SETTINGS@ AS $$
 DECLARE
     start_id bigint;
+    first_object_id oid;
+    new_ids record;
     source text;
     has_temporary boolean;
     has_permanent boolean;
@@ -215,7 +217,7 @@ BEGIN
         INSERT INTO lazyrep_internal.events (kind) VALUES (')');
         RETURN;
     END IF;
-    SELECT command_id, convert_from(second_value, 'UTF8') INTO STRICT start_id, source
+    SELECT command_id, relation_id, convert_from(second_value, 'UTF8') INTO STRICT start_id, first_object_id, source
     FROM lazyrep_internal.own_events WHERE kind = '[' ORDER BY command_id DESC LIMIT 1;
     SELECT bool_or(is_temporary) IS TRUE, bool_or(NOT is_temporary) IS TRUE OR TG_TAG = 'DROP OWNED'
     INTO has_temporary, has_permanent
@@ -265,7 +267,10 @@ BEGIN
     END IF;
     PERFORM lazyrep_internal.check_side_effects(CASE WHEN TG_TAG ~ 'TABLE$' THEN source END);
     PERFORM lazyrep_internal.check_relative_dates(start_id, source);
-    PERFORM lazyrep_internal.install_capture_triggers(relation_ids);
+    new_ids := lazyrep_internal.choose_object_ids(TG_TAG, first_object_id);
+    IF new_ids.id_maps IS NULL THEN
+        PERFORM lazyrep_internal.install_capture_triggers(relation_ids);
+    END IF;
     PERFORM lazyrep_internal.record_table_names();
     PERFORM lazyrep_internal.record_table_locks(md5(current_query()));
 
@@ -289,17 +294,14 @@ BEGIN
         PERFORM lazyrep_internal.record_validations(start_id);
     END IF;
     PERFORM lazyrep_internal.record_fallible_ddl(TG_TAG, start_id, source, relation_ids);
-    IF TG_TAG ~ '^(CREATE|ALTER) (TABLE|INDEX|SCHEMA|EXTENSION)$' THEN
-        PERFORM lazyrep_internal.record_index_order(start_id, relation_ids);
-    END IF;
-    INSERT INTO lazyrep_internal.events (kind, first_value)
+    INSERT INTO lazyrep_internal.events (kind, first_value, second_value)
     VALUES (']', lazyrep_internal.encode_fields(VARIADIC ARRAY[
         CASE WHEN replacement IS NOT NULL THEN 'replace'
             WHEN is_populated_view AND TG_TAG ~ '^REFRESH' THEN 'skip'
             WHEN is_populated_view THEN 'omit_data'
             WHEN bounds <> '{}' THEN 'replace_bounds'
             ELSE 'repeat' END,
-        replacement, TG_TAG] || bounds));
+        replacement, TG_TAG] || bounds), convert_to(new_ids.ids_by_key::text, 'UTF8'));
     IF TG_TAG IN ('CREATE TABLE', 'ALTER TABLE', 'CREATE SCHEMA') THEN
         PERFORM lazyrep_internal.record_index_names(start_id, relation_ids);
     END IF;
@@ -308,6 +310,19 @@ BEGIN
     END IF;
     IF TG_TAG ~ '^(CREATE|ALTER) (FUNCTION|PROCEDURE|ROUTINE)$' AND source ~* '\mfrom\M.*\mcurrent\M' THEN
         PERFORM lazyrep_internal.record_routine_settings();
+    END IF;
+
+    -- pg_event_trigger_ddl_commands omits the new objects after this.
+    IF new_ids.id_maps IS NOT NULL THEN
+        INSERT INTO lazyrep_internal.events (kind) VALUES ('(');
+        PERFORM lazyrep_internal.renumber_own_objects(new_ids.id_maps);
+        relation_ids := lazyrep_internal.map_ids(relation_ids, new_ids.id_maps -> 'pg_class');
+        copied_tables := lazyrep_internal.map_ids(copied_tables, new_ids.id_maps -> 'pg_class');
+        target_id := lazyrep_internal.map_id(target_id, new_ids.id_maps -> 'pg_class');
+        PERFORM lazyrep_internal.install_capture_triggers(relation_ids);
+        INSERT INTO lazyrep_internal.events (kind) VALUES (')');
+        PERFORM lazyrep_internal.record_table_names();
+        PERFORM lazyrep_internal.record_table_locks(md5(current_query()));
     END IF;
 
     IF replacement IS NOT NULL THEN

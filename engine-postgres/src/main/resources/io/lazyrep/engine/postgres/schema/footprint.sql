@@ -18,9 +18,9 @@ BEGIN
         RETURN;
     END IF;
     INSERT INTO lazyrep_internal.events (kind, relation_id)
-    SELECT 'g'::"char", oid FROM pg_class WHERE relacl IS NOT NULL AND lazyrep_internal.is_own_row(xmin)
+    SELECT 'g'::"char", oid FROM pg_class WHERE relacl IS NOT NULL AND lazyrep_internal.is_own_row(tableoid, ctid, xmin)
     UNION SELECT 'g', attrelid FROM pg_attribute
-    WHERE (SELECT lazyrep_internal.may_have_written('pg_attribute')) AND lazyrep_internal.is_own_row(xmin);
+    WHERE (SELECT lazyrep_internal.may_have_written('pg_attribute')) AND lazyrep_internal.is_own_row(tableoid, ctid, xmin);
 END $$;
 
 -- The relations that this transaction has locked, dropped ones included. An index counts as its table.
@@ -112,20 +112,20 @@ BEGIN
                     'pg_trigger', 'pg_rewrite', 'pg_policy', 'pg_sequence', 'pg_type', 'pg_depend',
                     'pg_shdepend', 'pg_description', 'pg_statistic', 'pg_statistic_ext_data')
                 AND CASE WHEN allows_new_objects THEN 0 ELSE pg_stat_get_xact_tuples_inserted(oid) END
-                    + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid) > 0)
+                    + lazyrep_internal.count_client_updates(oid) + pg_stat_get_xact_tuples_deleted(oid) > 0)
         -- REASSIGN OWNED in a routine can change a type alone.
-        AND (pg_stat_get_xact_tuples_updated('pg_shdepend'::regclass) = 0 OR NOT EXISTS (
-            SELECT FROM pg_shdepend, LATERAL (SELECT xmin FROM pg_type WHERE oid = objid OFFSET 0) t
+        AND (lazyrep_internal.count_client_updates('pg_shdepend'::regclass) = 0 OR NOT EXISTS (
+            SELECT FROM pg_shdepend, LATERAL (SELECT tableoid, ctid, xmin FROM pg_type WHERE oid = objid OFFSET 0) t
             WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
-                AND classid = 'pg_type'::regclass AND lazyrep_internal.is_own_row(t.xmin)))
+                AND classid = 'pg_type'::regclass AND lazyrep_internal.is_own_row(t.tableoid, t.ctid, t.xmin)))
         AND NOT EXISTS (
-            SELECT FROM pg_class c, LATERAL (SELECT xmin, * FROM pg_type WHERE oid = reltype OFFSET 0) t
+            SELECT FROM pg_class c, LATERAL (SELECT tableoid, ctid, xmin, * FROM pg_type WHERE oid = reltype OFFSET 0) t
             WHERE c.oid = ANY (relation_ids) AND (
                 -- The columns and functions of its row type change with it.
                 EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_type'::regclass
                     AND refobjid = ANY (ARRAY[t.oid, t.typarray]) AND deptype <> 'i' OFFSET 0)
                 -- A new name can hide a type from a statement, or rename an array type.
-                OR (lazyrep_internal.is_own_row(t.xmin) AND (t.typname ~ '^_' OR EXISTS (
+                OR (lazyrep_internal.is_own_row(t.tableoid, t.ctid, t.xmin) AND (t.typname ~ '^_' OR EXISTS (
                     SELECT FROM pg_type WHERE typname = t.typname AND typrelid = 0 OFFSET 0)))));
 END $$;
 

@@ -241,7 +241,7 @@ BEGIN
                 THEN lazyrep_internal.format_name_release(later.role_name)
                 || format('CREATE ROLE %1$I; SELECT lazyrep_internal.assign_role_id(%1$L, %2$L);'
                         ' SELECT lazyrep_internal.assign_role_key(%1$L, %3$L); ',
-                    later.role_name, lazyrep_internal.propose_first_id(),
+                    later.role_name, lazyrep_internal.reserve_object_ids(1),
                     encode(sha256(uuid_send(gen_random_uuid())), 'hex')) || later.apply_sql
             WHEN releases_name
                 THEN format('SELECT lazyrep_internal.assign_role_key(%1$L, NULL); ALTER ROLE %1$I RENAME TO %2$I',

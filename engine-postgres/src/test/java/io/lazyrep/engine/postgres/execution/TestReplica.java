@@ -2,6 +2,10 @@ package io.lazyrep.engine.postgres.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.core.certification.client.ObjectIds;
+import io.lazyrep.core.certification.message.CommandResult;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.SessionId;
@@ -42,6 +46,8 @@ import java.util.stream.Stream;
 
 /** A {@link PostgresEngine} whose caller is the only certifier: every writeset commits. */
 final class TestReplica implements AutoCloseable {
+  private static final AtomicLong NEXT_OBJECT_ID = new AtomicLong(ObjectIds.FIRST_ID);
+
   final PostgresEngine engine;
   final NettyReactor reactor;
   final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
@@ -69,13 +75,20 @@ final class TestReplica implements AutoCloseable {
     start();
   }
 
-  /** It accepts only the drop of sequence counters, which no caller waits for. */
+  /** It grants object ids, and accepts the drop of sequence counters, which no caller waits for. */
+  @SuppressWarnings("unchecked")
   private static CertifierClient createCertifier() {
     return (CertifierClient)
         Proxy.newProxyInstance(
             CertifierClient.class.getClassLoader(),
             new Class<?>[] {CertifierClient.class},
             (proxy, method, arguments) -> {
+              if (arguments[0] instanceof Command.DrawValues draw) {
+                long firstId = NEXT_OBJECT_ID.getAndAdd(draw.count());
+                ((Consumer<CommandResult>) arguments[1])
+                    .accept(new CommandResult.Grant(firstId, draw.count(), 0, 0, false, false));
+                return null;
+              }
               assertThat(arguments[0]).isInstanceOf(Command.DropCounters.class);
               return null;
             });

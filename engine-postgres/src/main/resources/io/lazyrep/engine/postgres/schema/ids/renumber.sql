@@ -6,6 +6,9 @@
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_old_ids(id_map jsonb) RETURNS oid[]
 LANGUAGE sql IMMUTABLE RETURN ARRAY(SELECT jsonb_object_keys(id_map)::oid);
 
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_new_ids(id_map jsonb) RETURNS oid[]
+LANGUAGE sql IMMUTABLE RETURN ARRAY(SELECT value::oid FROM jsonb_each_text(id_map));
+
 CREATE OR REPLACE FUNCTION lazyrep_internal.map_id(id oid, id_map jsonb) RETURNS oid
 LANGUAGE sql IMMUTABLE RETURN coalesce((id_map ->> id::text)::oid, id);
 
@@ -124,7 +127,8 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.invalidate_relations(relation_ids oi
 LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM lazyrep_internal.restore_indexes(lazyrep_internal.mark_indexes_as_views(ARRAY(
-        SELECT indexrelid FROM pg_index WHERE indrelid = ANY (relation_ids) AND lazyrep_internal.is_own_row(xmin))), '{}');
+        SELECT indexrelid FROM pg_index WHERE indrelid = ANY (relation_ids)
+            AND lazyrep_internal.is_own_row(tableoid, ctid, xmin))), '{}');
     UPDATE pg_class SET relchecks = relchecks WHERE oid = ANY (relation_ids) AND relkind NOT IN ('i', 'I', 't');
 END $$;
 

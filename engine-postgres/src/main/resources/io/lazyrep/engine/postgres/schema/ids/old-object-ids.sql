@@ -25,7 +25,7 @@ DECLARE
 BEGIN
     PERFORM lazyrep_internal.drop_affected_indexes(ARRAY(SELECT indexrelid FROM lazyrep_internal.list_pending_indexes()));
     PERFORM lazyrep_internal.lock_renumbered_relations(relation_ids::oid[] || table_ids);
-    PERFORM lazyrep_internal.renumber_objects(lazyrep_internal.build_id_maps(objects, first_id, false), false,
+    PERFORM lazyrep_internal.renumber_objects(lazyrep_internal.take_consecutive_ids(objects, first_id), false,
         lazyrep_internal.filter_referencing_types(ARRAY(SELECT oid FROM pg_type WHERE oid >= 16384)));
 END $$;
 
@@ -44,7 +44,7 @@ BEGIN
     SELECT format('SELECT lazyrep_internal.renumber_old_objects(%L, %L, %L)',
         array_agg(object_id::regclass ORDER BY object_id) FILTER (WHERE catalog_id = 'pg_class'::regclass),
         array_agg(object_id::regnamespace ORDER BY object_id) FILTER (WHERE catalog_id = 'pg_namespace'::regclass),
-        greatest(lazyrep_internal.propose_first_id(), lazyrep_internal.find_last_index_id(array_agg(object_id))))
+        lazyrep_internal.reserve_object_ids(count(*)))
     INTO statement
     FROM lazyrep_internal.numbered_objects
     WHERE object_id >= 16384 AND NOT EXISTS (SELECT FROM lazyrep_internal.assigned_ids WHERE id = object_id::bigint)

@@ -106,5 +106,6 @@ BEGIN
         ) END, ' :' ORDER BY field_number)
         FROM string_to_table(tree, ' :') WITH ORDINALITY fields (field, field_number),
             LATERAL (SELECT CASE WHEN field ~ '^(relid|resorigtbl|seqid) \d' THEN id_maps -> 'pg_class'
+                WHEN field ~ '^constraint(Deps)? (\d|\(o )' THEN id_maps -> 'pg_constraint'
                 WHEN field ~ '^\w*[tT]yp(es?|e?[iI]d|eOid) (\d|\(o )' THEN id_maps -> 'pg_type' END) maps (id_map));
 END $$;
