@@ -19,6 +19,7 @@ public final class SqlLexer {
 
   private final String text;
   private int index;
+  private boolean isLookingAhead;
 
   public SqlLexer(String text) {
     this.text = text;
@@ -59,6 +60,22 @@ public final class SqlLexer {
     return null;
   }
 
+  /** Returns the character of a following {@code UESCAPE} clause, or the default one. */
+  private char peekEscapeCharacter() {
+    if (isLookingAhead) {
+      return '\\';
+    }
+    int start = index;
+    isLookingAhead = true;
+    Token keyword = readToken();
+    Token literal = keyword != null && keyword.isWord("uescape") ? readToken() : null;
+    isLookingAhead = false;
+    index = start;
+    return literal != null && literal.type() == Token.Type.STRING && literal.value().length() == 1
+        ? literal.value().charAt(0)
+        : '\\';
+  }
+
   private Token readVisibleToken(int start, char first) {
     char lower = (char) (first | 0x20);
     if (first == '\'') {
@@ -73,7 +90,7 @@ public final class SqlLexer {
       Token quoted =
           readQuoted(
               start, 2, peek(2) == '"' ? Token.Type.QUOTED_IDENTIFIER : Token.Type.STRING, false);
-      return new Token(quoted.type(), StringEscapes.decodeUnicode(quoted.value()), start, index);
+      return new Token(quoted.type(), StringEscapes.decodeUnicode(quoted.value(), peekEscapeCharacter()), start, index);
     } else if (isWordStart(first)) {
       return readWord(start);
     } else if (isDigit(first) || (first == '.' && isDigit(peek(1)))) {

@@ -13,9 +13,10 @@ final class StringEscapes {
       Pattern.compile(
           "\\\\(?:([0-7]{1,3})|x(\\p{XDigit}{1,2})|(u\\p{XDigit}{4}(?:\\\\u[dD][c-fC-F]\\p{XDigit}{2})?|U00(?:0\\p{XDigit}|10)\\p{XDigit}{4})|(.))",
           Pattern.DOTALL);
-  private static final Pattern UNICODE_ESCAPE =
-      Pattern.compile(
-          "\\\\(?:(\\p{XDigit}{4}(?:\\\\[dD][c-fC-F]\\p{XDigit}{2})?|\\+(?:0\\p{XDigit}|10)\\p{XDigit}{4})|\\\\)");
+  /** A format whose argument matches the escape character. */
+  private static final String UNICODE_ESCAPE =
+      "%1$s(?:(\\p{XDigit}{4}(?:%1$s[dD][c-fC-F]\\p{XDigit}{2})?|\\+(?:0\\p{XDigit}|10)\\p{XDigit}{4})|%1$s)";
+
   private static final Pattern HEX_DIGITS = Pattern.compile("\\p{XDigit}+");
 
   private StringEscapes() {}
@@ -43,13 +44,14 @@ final class StringEscapes {
             });
   }
 
-  static String decodeUnicode(String body) {
-    return UNICODE_ESCAPE
+  static String decodeUnicode(String body, char escape) {
+    String escapeText = String.valueOf(escape);
+    return Pattern.compile(UNICODE_ESCAPE.formatted(Pattern.quote(escapeText)))
         .matcher(body)
         .replaceAll(
             match ->
                 Matcher.quoteReplacement(
-                    match.group(1) == null ? "\\" : encodeCodePoints(match.group(1))));
+                    match.group(1) == null ? escapeText : encodeCodePoints(match.group(1))));
   }
 
   private static String encodeCodePoints(String escapes) {

@@ -1,5 +1,6 @@
 package io.lazyrep.dispatcher.maintenance;
 
+import io.lazyrep.core.certification.client.ObjectIds;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.IndexChangeRequest;
@@ -59,9 +60,11 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
   private final SessionContext session;
   private final Statement statement;
   private final boolean isReindex;
+  private final boolean createsIndex;
   private final Consumer<IndexChangeStatus> callback;
   private final LocalState localState;
   private String changeId = "";
+  private long indexId;
   private int attemptCount;
   private boolean isEnding;
   private boolean isCancelled;
@@ -85,6 +88,7 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
     this.statement = statement;
     this.callback = callback;
     isReindex = kind == ConcurrentStatement.Kind.REINDEX;
+    createsIndex = kind == ConcurrentStatement.Kind.CREATE_INDEX;
     localState = session.getLocalState();
   }
 
@@ -127,9 +131,39 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
     isEnding = false;
     if (isReindex) {
       runPhase(Phase.BUILD, (status, replicaId) -> end(status));
+    } else if (createsIndex) {
+      reserveIndexId(id);
     } else {
-      runPhase(Phase.BUILD, (status, replicaId) -> enforce());
+      build();
     }
+  }
+
+  private void reserveIndexId(SessionId id) {
+    startQuorumTimer();
+    step =
+        ObjectIds.reserveIds(
+            cluster.certifier(),
+            id,
+            1,
+            firstId ->
+                session
+                    .getGuard()
+                    .execute(
+                        () -> {
+                          stepTimer.cancel();
+                          indexId = firstId;
+                          build();
+                        }));
+  }
+
+  private void build() {
+    runPhase(Phase.BUILD, (status, replicaId) -> enforce());
+  }
+
+  private void startQuorumTimer() {
+    stepTimer =
+        scheduleGuarded(
+            Duration.ofNanos(cluster.timeouts().startNanos()), () -> fail(ClusterErrors.NO_QUORUM));
   }
 
   private void enforce() {
@@ -140,9 +174,7 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
   }
 
   private void runPhase(Phase phase, BiConsumer<IndexChangeStatus.Reached, String> next) {
-    stepTimer =
-        scheduleGuarded(
-            Duration.ofNanos(cluster.timeouts().startNanos()), () -> fail(ClusterErrors.NO_QUORUM));
+    startQuorumTimer();
     step =
         awaitBarrier(
             () -> {
@@ -157,7 +189,8 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
         phase,
         session.getStateWithoutVariables(),
         statement,
-        cluster.replicas().isLong(TYPICAL_BUILD_NANOS));
+        cluster.replicas().isLong(TYPICAL_BUILD_NANOS),
+        indexId);
   }
 
   private void poll(Phase phase, BiConsumer<IndexChangeStatus, String> next) {

@@ -114,7 +114,7 @@ final class ExtendedProtocol {
 
   private void checkAndBindPortal(String name, PreparedStatement prepared, byte[] arguments) {
     ParsedStatement statement = prepared.getStatement(cache);
-    runner.checkClusteredIndex(statement, () -> bindPortal(name, prepared, statement, arguments));
+    runner.logClusteredIndex(statement, () -> bindPortal(name, prepared, statement, arguments));
   }
 
   private void bindPortal(

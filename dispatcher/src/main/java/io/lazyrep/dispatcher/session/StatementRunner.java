@@ -104,7 +104,7 @@ final class StatementRunner {
       portals.replace("", null);
     }
     if (statement.command() == null) {
-      checkClusteredIndex(
+      logClusteredIndex(
           statement,
           () -> runAtEngine(new Operation.Query(statement.statement()), statement, true));
       return;
@@ -158,13 +158,14 @@ final class StatementRunner {
     }
   }
 
-  /** Runs {@code next}, which adds {@code statement}, after {@link ClusteredIndex#createCheck}. */
-  void checkClusteredIndex(ParsedStatement statement, Runnable next) {
-    ParsedStatement check =
+  /** Runs {@code next}, which adds {@code statement}, after {@link ClusteredIndex#createChoice}. */
+  void logClusteredIndex(ParsedStatement statement, Runnable next) {
+    // The embedded engine, which has no homes, ignores CLUSTER.
+    ParsedStatement choice =
         statement.kind() == StatementKind.MAINTENANCE && cluster.homes().isEnabled()
-            ? ClusteredIndex.createCheck(statement.statement())
+            ? ClusteredIndex.createChoice(statement.statement())
             : null;
-    if (check == null) {
+    if (choice == null) {
       next.run();
       return;
     }
@@ -173,27 +174,17 @@ final class StatementRunner {
         () -> {
           // A CLUSTER that starts its transaction must still run outside a transaction block.
           boolean isFirst = !pipeline.isInBlock() && !pipeline.getTransaction().hasStarted();
-          pipeline.runHidden(check, isFirst ? () -> pipeline.commit(next) : next);
+          pipeline.runHidden(choice, isFirst ? () -> pipeline.commit(next) : next);
         });
   }
 
   private void finishMaintenance(ParsedStatement statement) {
-    pipeline.addMaintenance(statement.statement());
-    // The embedded engine, which has no homes, ignores CLUSTER.
-    ParsedStatement ddl =
-        cluster.homes().isEnabled()
-            ? ClusteredIndex.createDdl(statement.statement(), !pipeline.hasSingleStatement())
-            : null;
     if (pipeline.hasSingleStatement()) {
+      pipeline.addMaintenance(statement.statement());
       // VACUUM commits at once, so that the rest of a pipeline is a transaction of its own.
-      pipeline.commit(
-          () -> {
-            if (ddl != null) {
-              pipeline.runHidden(ddl, () -> pipeline.commit(() -> {}));
-            }
-          });
-    } else if (ddl != null) {
-      pipeline.runBatch(() -> pipeline.runHidden(ddl, () -> {}));
+      pipeline.commit(() -> {});
+    } else {
+      pipeline.addMaintenance(ClusteredIndex.removeIndex(statement.statement()));
     }
   }
 

@@ -1,5 +1,7 @@
 package io.lazyrep.engine.postgres.index;
 
+import java.util.Set;
+import java.util.HashSet;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.connection.QueryResult;
@@ -18,6 +20,7 @@ final class IndexBackends {
   private final Connector connector;
   private final BackendConnection catalogConnection;
   private final Map<Integer, BackendConnection> connections = new HashMap<>();
+  private final Set<Integer> allowedBlockers = new HashSet<>();
 
   /** {@code catalogConnection} is a superuser's, on which no statement may wait. */
   IndexBackends(Connector connector, BackendConnection catalogConnection) {
@@ -67,8 +70,26 @@ final class IndexBackends {
 
   private BackendConnection register(BackendConnection connection) {
     connections.put(connection.getProcessId(), connection);
-    connection.getCloseFuture().thenRun(() -> connections.remove(connection.getProcessId()));
+    connection
+        .getCloseFuture()
+        .thenRun(
+            () -> {
+              connections.remove(connection.getProcessId());
+              allowedBlockers.remove(connection.getProcessId());
+            });
     return connection;
+  }
+
+  /** Lets the applier wait for the backend, whose last statement limits its own lock waits. */
+  void allowBlocking(int processId) {
+    allowedBlockers.add(processId);
+  }
+
+  /** Ends a backend for which the applier waits, unless {@link #allowBlocking} has named it. */
+  void terminateBlocker(int processId) {
+    if (!allowedBlockers.contains(processId)) {
+      terminate(processId);
+    }
   }
 
   /** Ends the backend if it is one of these. The future completes once it has closed its socket. */

@@ -1,5 +1,7 @@
 package io.lazyrep.engine.postgres.index;
 
+import java.time.Duration;
+import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.Hashing;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
@@ -35,10 +37,12 @@ final class IndexChange {
   /** How long a transaction that has not used the table can delay a phase. */
   private static final String UNRELATED_TIMEOUT = "1s";
 
+  private static final Duration RESTORE_RETRY_DELAY = Duration.ofMillis(100);
+
   private static final String REGISTER =
       """
       INSERT INTO lazyrep_internal.index_changes
-      VALUES ($1::text, $2::name, $3::oid, $4::name, $5::text, $6::boolean, $7::text, $8::int4)
+      VALUES ($1::text, $2::name, $3::oid, $4::name, $5::text, $6::boolean, $7::text, $8::int4, $9::int8)
       RETURNING CASE WHEN runs_user_code THEN lazyrep_internal.invalidate_table(table_id) END
       """;
 
@@ -52,6 +56,8 @@ final class IndexChange {
   private final AnalysisContext session;
   private final Applier applier;
   private final IndexBackends backends;
+  private final Scheduler scheduler;
+  private final IndexRenumberer renumberer;
   private final byte[] secret;
   private final Map<Phase, CompletableFuture<?>> phases = new EnumMap<>(Phase.class);
   private final IndexMembership membership = new IndexMembership();
@@ -69,6 +75,7 @@ final class IndexChange {
       AnalysisContext session,
       Applier applier,
       IndexBackends backends,
+      Scheduler scheduler,
       byte[] secret,
       Consumer<IndexMembership> membershipListener) {
     this.membershipListener = membershipListener;
@@ -77,6 +84,8 @@ final class IndexChange {
     this.session = session;
     this.applier = applier;
     this.backends = backends;
+    this.scheduler = scheduler;
+    renumberer = new IndexRenumberer(backends, applier, scheduler);
     this.secret = secret;
     plan = new IndexPlan(0, "", null, false, request.statement().text());
   }
@@ -133,7 +142,7 @@ final class IndexChange {
   private CompletableFuture<?> runBuildPhase() {
     long schemaVersion = applier.getSchemaVersion();
     if (statement.kind() == ConcurrentStatement.Kind.REINDEX) {
-      return build("reindexing", schemaVersion);
+      return runAfter(build("reindexing", schemaVersion), renumberer::restoreIds);
     }
     CompletableFuture<?> planned =
         session
@@ -161,10 +170,16 @@ final class IndexChange {
   /** The reload shows the index to the checks of large rows and of extreme keys. */
   private CompletableFuture<?> buildPendingIndex(long schemaVersion) {
     CompletableFuture<?> hidden =
-        runAfter(build("building", schemaVersion), this::checkBuild)
+        runAfter(build("building", schemaVersion), this::findBuiltIndex)
             .thenRun(() -> membershipListener.accept(membership));
-    CompletableFuture<?> unused = runAfter(hidden, () -> awaitTransactions("0"));
+    CompletableFuture<?> unused = runAfter(runAfter(hidden, () -> awaitTransactions("0")), this::renumberPendingIndex);
     return runAfter(runAfter(unused, () -> setState("ready")), applier::reloadCatalog);
+  }
+
+  private CompletableFuture<?> renumberPendingIndex() {
+    return findBuiltIndex()
+        .thenCompose(
+            indexOid -> renumberer.renumberIndex(indexOid, plan.tableOid(), request.indexId()));
   }
 
   /** The future fails if the index is gone. */
@@ -210,7 +225,7 @@ final class IndexChange {
               if (plan.runsUserCode() && applier.getSchemaVersion() != schemaVersion) {
                 throw StatusException.ofInterruption("the schema has changed");
               }
-              return job.query(
+              job.enqueue(
                   REGISTER,
                   request.changeId(),
                   getRoleName(),
@@ -219,17 +234,23 @@ final class IndexChange {
                   plan.definition(),
                   plan.runsUserCode(),
                   state,
-                  connection == null ? 0 : connection.getProcessId());
+                  connection == null ? 0 : connection.getProcessId(),
+ request.indexId());
+              return job.query("SELECT lazyrep_internal.mark_index_ids()");
             });
     return plan.runsUserCode() ? runAfter(registered, applier::reloadCatalog) : registered;
   }
 
-  private CompletableFuture<?> checkBuild() {
+  private CompletableFuture<Long> findBuiltIndex() {
     return applier
         .runLocalJob(
             job ->
-                job.query("SELECT lazyrep_internal.find_built_index($1::text)", request.changeId()))
-        .thenAccept(result -> requireIndex(!result.getOnlyRow().isNull(0)));
+                job.query("SELECT lazyrep_internal.find_built_index($1::text)::oid::int8", request.changeId()))
+        .thenApply(
+            result -> {
+              requireIndex(!result.getOnlyRow().isNull(0));
+              return result.getOnlyRow().getLong(0);
+            });
   }
 
   /** All replicas run this at once, so it must not delay their appliers. */
@@ -291,7 +312,7 @@ final class IndexChange {
   private CompletableFuture<?> stopSteps() {
     isStopped = true;
     return connection == null
-        ? CompletableFuture.completedFuture(null)
+        ? renumberer.stop()
         : backends.terminate(connection.getProcessId());
   }
 
@@ -304,18 +325,38 @@ final class IndexChange {
         .thenCompose(ended -> applier.runLocalJob(this::abandonUnlessCommitted))
         .handle((disabled, failure) -> sweeper.sweep())
         .thenCompose(swept -> swept)
+        .thenCompose(swept -> restoreIdsAfterStop())
         .thenCompose(
-            swept ->
+            restored ->
                 applier.runLocalJob(
-                    job ->
-                        job.query(
+                    job -> {
+                        job.enqueue(
                             "DELETE FROM lazyrep_internal.index_changes WHERE change_id = $1::text"
                                 + " RETURNING CASE WHEN runs_user_code THEN lazyrep_internal.invalidate_table(table_id) END",
-                            changeId)))
+                            changeId);
+ return job.query("SELECT lazyrep_internal.unmark_index_ids()");
+}))
         .thenCompose(
             deleted ->
                 // The table may need its owner's rights no longer, and REINDEX changes object ids.
                 hasCommitted ? CompletableFuture.completedFuture(null) : applier.reloadCatalog());
+  }
+
+  /** A failed {@code REINDEX} can have replaced some indexes. A schema change can interrupt this. */
+  private CompletableFuture<Void> restoreIdsAfterStop() {
+    if (statement.kind() != ConcurrentStatement.Kind.REINDEX) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return new IndexRenumberer(backends, applier, scheduler)
+        .restoreIds()
+        .exceptionallyCompose(
+            failure -> {
+              CompletableFuture<Void> pause = new CompletableFuture<>();
+              if (!backends.isClosed()) {
+                scheduler.schedule(RESTORE_RETRY_DELAY, () -> pause.complete(null));
+              }
+              return pause.thenCompose(done -> restoreIdsAfterStop());
+            });
   }
 
   private CompletableFuture<QueryResult> abandonUnlessCommitted(BackendConnection job) {

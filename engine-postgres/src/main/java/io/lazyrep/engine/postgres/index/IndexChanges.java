@@ -129,6 +129,7 @@ public final class IndexChanges implements PendingIndexes {
                         session,
                         applier,
                         backends,
+                        scheduler,
                         secret,
                         this::addMembership)));
     renewLease(changeId, entry);
@@ -183,7 +184,7 @@ public final class IndexChanges implements PendingIndexes {
    * The applier or the holder of a fence waits for {@code processId}. A build then starts again.
    */
   public void onBlocker(int processId) {
-    backends.terminate(processId);
+    backends.terminateBlocker(processId);
   }
 
   /** Implements {@code Engine.getOldestBuildVersion}. */

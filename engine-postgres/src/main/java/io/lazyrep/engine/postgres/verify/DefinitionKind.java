@@ -1,7 +1,7 @@
 package io.lazyrep.engine.postgres.verify;
 
 /**
- * The queries that describe each kind of object. They have names instead of OIDs, and omit what one
+ * The queries that describe each kind of object. They have only the OIDs that the log has assigned, and omit what one
  * replica may have alone: temporary objects, pending indexes, a table's fillfactor, whose default
  * comes from the configuration at the time of the apply, and the parameters of a TOAST table, which
  * VACUUM FULL and CLUSTER can drop without a schema change.
@@ -28,7 +28,7 @@ enum DefinitionKind {
       FROM pg_constraint WHERE conrelid = $1::oid
       UNION ALL
       SELECT 'indexes', concat(ROW(relname, amname, indisunique, indnullsnotdistinct, indnkeyatts, indoption,
-        indisreplident, reloptions, obj_description(indexrelid, 'pg_class'),
+        indisreplident, indisclustered, reloptions, obj_description(indexrelid, 'pg_class'),
         ARRAY(SELECT ROW(attstattarget, attoptions) FROM pg_attribute WHERE attrelid = indexrelid ORDER BY attnum),
         pg_get_expr(indexprs, indrelid), pg_get_expr(indpred, indrelid), ARRAY(
           SELECT ROW((SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = indkey[field]),
@@ -69,6 +69,19 @@ enum DefinitionKind {
       FROM pg_depend JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
       WHERE classid = 'pg_class'::regclass AND objid = $1::oid AND refclassid = classid AND deptype = 'a'
       UNION ALL
+      SELECT 'object ids', concat(ROW(object_name, id)) FROM (
+        SELECT 'relation'::name, oid FROM pg_class WHERE oid = $1::oid
+        UNION ALL SELECT 'type', reltype FROM pg_class WHERE oid = $1::oid
+        UNION ALL SELECT relname, lazyrep_internal.get_lasting_id(indexrelid)
+          FROM pg_index JOIN pg_class i ON i.oid = indexrelid
+          WHERE indrelid = $1::oid AND NOT lazyrep_internal.is_pending_index(indexrelid)
+        UNION ALL SELECT conname, oid FROM pg_constraint WHERE conrelid = $1::oid
+        UNION ALL SELECT CASE WHEN NOT tgisinternal THEN tgname END, oid FROM pg_trigger WHERE tgrelid = $1::oid
+        UNION ALL SELECT rulename, oid FROM pg_rewrite WHERE ev_class = $1::oid
+        UNION ALL SELECT polname, oid FROM pg_policy WHERE polrelid = $1::oid
+        UNION ALL SELECT stxname, oid FROM pg_statistic_ext WHERE stxrelid = $1::oid
+      ) objects (object_name, object_id) JOIN lazyrep_internal.assigned_ids ON id = object_id::int8
+      UNION ALL
       SELECT 'storage parameters', concat(ROW(relkind, parameter)) FROM pg_class, unnest(reloptions) parameter
       WHERE oid = $1::oid AND NOT (relkind = 'r' AND starts_with(parameter, 'fillfactor='))
       UNION ALL
@@ -94,6 +107,8 @@ enum DefinitionKind {
         aggsortop::regoperator, aggtranstype::regtype, aggmtranstype::regtype))
       FROM pg_aggregate a WHERE aggfnoid::oid = $1::oid
       UNION ALL
+      SELECT 'object ids', concat(id) FROM lazyrep_internal.assigned_ids WHERE id = $1::oid::int8
+      UNION ALL
       SELECT 'privileges', concat(ROW(proowner::regrole, item))
       FROM pg_proc LEFT JOIN unnest(coalesce(proacl, acldefault('f', proowner))) item ON true WHERE oid = $1::oid"""),
 
@@ -117,6 +132,13 @@ enum DefinitionKind {
       FROM pg_enum WHERE enumtypid = $1::oid
       UNION ALL
       SELECT 'constraints', concat(ROW(conname, pg_get_constraintdef(oid))) FROM pg_constraint WHERE contypid = $1::oid
+      UNION ALL
+      SELECT 'object ids', concat(ROW(object_name, id)) FROM (
+        SELECT 'type'::name, oid FROM pg_type WHERE oid = $1::oid
+        UNION ALL SELECT 'array', typarray FROM pg_type WHERE oid = $1::oid
+        UNION ALL SELECT enumlabel, oid FROM pg_enum WHERE enumtypid = $1::oid
+        UNION ALL SELECT conname, oid FROM pg_constraint WHERE contypid = $1::oid
+      ) objects (object_name, object_id) JOIN lazyrep_internal.assigned_ids ON id = object_id::int8
       UNION ALL
       SELECT 'privileges', concat(ROW(typowner::regrole, item))
       FROM pg_type LEFT JOIN unnest(coalesce(typacl, acldefault('T', typowner))) item ON true WHERE oid = $1::oid"""),
@@ -152,6 +174,14 @@ enum DefinitionKind {
       UNION ALL
       SELECT 'text search', concat(ROW(cfgname, cfgowner::regrole, maptokentype, mapseqno, mapdict::regdictionary))
       FROM pg_ts_config c LEFT JOIN pg_ts_config_map ON mapcfg = c.oid WHERE cfgnamespace = $1::oid
+      UNION ALL
+      SELECT 'object ids', concat(ROW(object_name, id)) FROM (
+        SELECT nspname, oid FROM pg_namespace WHERE oid = $1::oid
+        UNION ALL SELECT oprname, oid FROM pg_operator WHERE oprnamespace = $1::oid
+        UNION ALL SELECT collname, oid FROM pg_collation WHERE collnamespace = $1::oid
+        UNION ALL SELECT cfgname, oid FROM pg_ts_config WHERE cfgnamespace = $1::oid
+        UNION ALL SELECT dictname, oid FROM pg_ts_dict WHERE dictnamespace = $1::oid
+      ) objects (object_name, object_id) JOIN lazyrep_internal.assigned_ids ON id = object_id::int8
       UNION ALL
       SELECT 'privileges', concat(ROW(nspowner::regrole, item))
       FROM pg_namespace LEFT JOIN unnest(coalesce(nspacl, acldefault('n', nspowner))) item ON true WHERE oid = $1::oid"""),

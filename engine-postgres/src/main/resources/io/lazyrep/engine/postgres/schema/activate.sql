@@ -33,6 +33,7 @@ ALTER EVENT TRIGGER lazyrep_applier_guard ENABLE REPLICA;
 ALTER EVENT TRIGGER lazyrep_index_build_end ENABLE REPLICA;
 
 SELECT lazyrep_internal.discard_index_changes();
+SELECT lazyrep_internal.restore_index_ids();
 SELECT lazyrep_internal.prepare_scanner(relowner)
 FROM (SELECT DISTINCT relowner FROM lazyrep_internal.user_relations) owners;
 -- Inheritance children of formats 1 to 3 lack these triggers, and others can lack a column.

@@ -451,6 +451,7 @@ BEGIN
     IF lazyrep_internal.may_have_written('pg_type') THEN
         PERFORM lazyrep_internal.update_address_casts();
     END IF;
+    PERFORM lazyrep_internal.mark_index_ids();
     -- By its xmax, begin_bulk_copy notices a definition that is newer than its snapshot.
     UPDATE lazyrep_internal.applied_shared_objects SET objects = objects;
 END $$;

@@ -224,8 +224,9 @@ BEGIN
                 AND lazyrep_internal.is_independent_index(indexrelid));
     END IF;
     RETURN (
-        SELECT format('SELECT lazyrep_internal.publish_index(%L, %L, %L, %L, %L)',
-            requested_id, indrelid::regclass, change.index_name, indisunique, change.definition)
+        SELECT format('SELECT lazyrep_internal.publish_index(%1$L, %2$L, %3$L, %4$L, %5$L);'
+                ' SELECT lazyrep_internal.assign_index_id(%2$L, %3$L, %6$L)',
+            requested_id, indrelid::regclass, change.index_name, indisunique, change.definition, change.reserved_id)
         FROM lazyrep_internal.find_built_index(requested_id) index_id
         JOIN pg_index ON indexrelid = index_id JOIN pg_class c ON c.oid = indexrelid
         WHERE NOT lazyrep_internal.needs_ordinary_build(indexrelid)

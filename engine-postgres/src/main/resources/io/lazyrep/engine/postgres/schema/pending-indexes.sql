@@ -30,6 +30,8 @@ CREATE UNLOGGED TABLE IF NOT EXISTS lazyrep_internal.index_changes (
     state          text NOT NULL,
     process_id     integer NOT NULL
 );
+-- The id that a new index gets.
+ALTER TABLE lazyrep_internal.index_changes ADD IF NOT EXISTS reserved_id bigint;
 
 -- The first branch costs one index lookup. Only REINDEX CONCURRENTLY needs the scan of the second.
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_pending_indexes() RETURNS SETOF pg_index

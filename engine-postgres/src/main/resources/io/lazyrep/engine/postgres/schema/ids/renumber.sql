@@ -90,12 +90,13 @@ END $$;
 -- takes one statement, because the server reads the catalogs again after each.
 --
 -- The server keeps the cache entry of a relation that its transaction has created or truncated, and
--- fails if that has no row in pg_class. So each old id passes to an empty view, which is then dropped.
+-- fails if that has no row in pg_class. So the old id of a new one passes to an empty view, which is then dropped.
 CREATE OR REPLACE FUNCTION lazyrep_internal.renumber_catalog_rows(id_maps jsonb, are_new boolean) RETURNS oid[]
 LANGUAGE plpgsql AS $$
 DECLARE
     relation_map jsonb := id_maps -> 'pg_class';
     relation_ids oid[] := lazyrep_internal.list_old_ids(relation_map);
+    placeholder_ids oid[] := CASE WHEN are_new THEN relation_ids ELSE '{}' END;
     indexes pg_class[] := lazyrep_internal.mark_indexes_as_views(relation_ids);
     changed_ids oid[];
 BEGIN
@@ -112,10 +113,10 @@ BEGIN
             string_agg(format('TABLE new_%s', catalog_id), ' UNION ALL '))
         FROM lazyrep_internal.list_catalog_updates(id_maps)
         WHERE catalog_id = 'pg_class'::regclass OR NOT are_new OR lazyrep_internal.may_have_written(catalog_id))
-    INTO changed_ids USING id_maps, relation_ids;
+    INTO changed_ids USING id_maps, placeholder_ids;
     PERFORM lazyrep_internal.restore_indexes(indexes, relation_map);
-    IF relation_ids <> '{}' THEN
-        EXECUTE 'DROP VIEW ' || array_to_string(relation_ids::regclass[], ', ');
+    IF placeholder_ids <> '{}' THEN
+        EXECUTE 'DROP VIEW ' || array_to_string(placeholder_ids::regclass[], ', ');
     END IF;
     UPDATE lazyrep_internal.sequences SET sequence_id = lazyrep_internal.map_id(sequence_id, relation_map)
     WHERE sequence_id = ANY (relation_ids);
