@@ -2,17 +2,14 @@
 
 Trigger: sessions on two replicas lock that id.
 Expected: the second session does not get the lock.
-Actual: it gets it.
-Cause: each replica builds the index under an id of its own, and a new id needs an exclusive lock of the table.
+Former cause: each replica builds the index under an id of its own, and a new id needs an exclusive lock of the table.
 """
 
 import pytest
 
-from support.known_issues import known_issue
 from support.sql import execute
 
 
-@known_issue("holders of the lock: 2")
 @pytest.mark.cluster(dispatchers=1)
 def test_advisory_lock_on_concurrent_index_id(cluster):
     cluster.execute("CREATE TABLE tickets (id int PRIMARY KEY, seat int)", replica=1)

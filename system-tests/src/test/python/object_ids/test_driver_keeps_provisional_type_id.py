@@ -2,8 +2,8 @@
 
 Trigger: a migration creates an enum and inserts an array of it, and the application then uses the same pooled
   connection. pgjdbc (createArrayOf) and psycopg (register_enum) keep the id, and get XX000 until they reconnect.
-Cause: the type gets another id at the commit, and the dispatcher does not translate the provisional one in Parse or
-  Bind.
+Former cause: the type gets another id at the commit, and the dispatcher does not translate the provisional one in Parse
+  or Bind.
 """
 
 import enum
@@ -12,12 +12,10 @@ import psycopg
 import pytest
 from psycopg.types.enum import EnumInfo, register_enum
 
-from support.known_issues import known_issue
 
 SeatState = enum.Enum("SeatState", "free sold")
 
 
-@known_issue("decoded .*; second insert: XX000")
 @pytest.mark.cluster(replicas=1, dispatchers=1)
 def test_driver_keeps_provisional_type_id(cluster):
     connection = psycopg.connect(**cluster.get_connection_options())

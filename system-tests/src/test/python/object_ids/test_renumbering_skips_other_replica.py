@@ -2,15 +2,12 @@
 
 Trigger: REINDEX CONCURRENTLY while replica-1 is stopped, and the call then runs on replica-1.
 Expected: equal ids after the call.
-Cause: the call lists the objects whose id is not in assigned_ids on its own replica only.
+Former cause: the call lists the objects whose id is not in assigned_ids on its own replica only.
 """
 
 import pytest
 
-from support.known_issues import known_issue
 
-
-@known_issue(r"ids of tickets_pkey by replica: \[\d+, \d+\]")
 @pytest.mark.cluster(dispatchers=1)
 def test_renumbering_skips_other_replica(cluster):
     cluster.retry_transaction("CREATE TABLE tickets (id int PRIMARY KEY)")

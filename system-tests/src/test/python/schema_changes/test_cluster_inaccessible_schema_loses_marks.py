@@ -1,17 +1,15 @@
 """CLUSTER of a partitioned table logs no mark if its owner lacks USAGE on the schema of one partition.
 
 Trigger: that CLUSTER while replica-2 is stopped.
-Cause: the hidden ALTER TABLE gets insufficient_privilege, whose handler rolls back the whole loop.
+Former cause: the hidden ALTER TABLE gets insufficient_privilege, whose handler rolls back the whole loop.
 """
 
 import pytest
 
-from support.known_issues import known_issue
 from support.nodes import start_nodes
 from support.sql import execute
 
 
-@known_issue(r"clustered indexes by replica: \[2, 0\]")
 @pytest.mark.cluster(dispatchers=1)
 def test_cluster_inaccessible_schema_loses_marks(cluster):
     cluster.retry_transaction(

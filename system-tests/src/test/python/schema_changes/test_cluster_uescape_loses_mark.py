@@ -1,16 +1,14 @@
 """CLUSTER of a name with UESCAPE logs no choice of index.
 
 Trigger: CLUSTER U&"!0073eats" UESCAPE '!' while replica-2 is stopped.
-Cause: the hidden DDL now looks up the tokens' values, which ignore UESCAPE, and not the statement's text.
+Former cause: the hidden DDL now looks up the tokens' values, which ignore UESCAPE, and not the statement's text.
 """
 
 import pytest
 
-from support.known_issues import known_issue
 from support.nodes import start_nodes
 
 
-@known_issue(r"clustered indexes by replica: \[1, 0\]")
 @pytest.mark.cluster(dispatchers=1)
 def test_cluster_uescape_loses_mark(cluster):
     cluster.retry_transaction("CREATE TABLE seats (id int PRIMARY KEY)")

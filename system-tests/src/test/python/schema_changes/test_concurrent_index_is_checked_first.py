@@ -2,14 +2,12 @@
 
 Trigger: a unique index is built or rebuilt concurrently, and a row violates it and an older index. A new foreign key
   also binds to the newer index, which then cannot be dropped.
-Cause: PostgreSQL uses a table's indexes in the order of their ids. Ordinary indexes now have ids above 2^30, and
+Former cause: PostgreSQL uses a table's indexes in the order of their ids. Ordinary indexes now have ids above 2^30, and
   concurrently built ones keep a low id from the server's counter.
 """
 
 import psycopg2
 import pytest
-
-from support.known_issues import known_issue
 
 
 def find_violated_constraint(cluster, statement):
@@ -19,7 +17,6 @@ def find_violated_constraint(cluster, statement):
         return error.diag.constraint_name
 
 
-@known_issue(r"indexes: \['users_email', 'accounts_email_key', 'events_covering'\]")
 @pytest.mark.cluster(dispatchers=1)
 def test_concurrent_index_is_checked_first(cluster):
     option = "CONCURRENTLY"

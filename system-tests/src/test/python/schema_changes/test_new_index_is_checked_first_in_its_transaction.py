@@ -2,17 +2,15 @@
 
 Trigger: CREATE UNIQUE INDEX or ADD UNIQUE without CONCURRENTLY, and then a duplicate or a new foreign key in the same
   transaction. 23505 names the new index instead of the primary key, and a later DROP INDEX gets 2BP01.
-Cause: committed indexes get ids above 2^30. The provisional id is lower, and indexes are used in id order.
+Former cause: committed indexes get ids above 2^30. The provisional id is lower, and indexes are used in id order.
 """
 
 import psycopg2
 import pytest
 
-from support.known_issues import known_issue
 from support.sql import execute
 
 
-@known_issue("23505 names new_index, and the foreign key uses new_index")
 @pytest.mark.cluster(replicas=1, dispatchers=1)
 def test_new_index_is_checked_first_in_its_transaction(cluster):
     connection = cluster.connect()

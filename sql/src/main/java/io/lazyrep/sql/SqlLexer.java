@@ -90,7 +90,11 @@ public final class SqlLexer {
       Token quoted =
           readQuoted(
               start, 2, peek(2) == '"' ? Token.Type.QUOTED_IDENTIFIER : Token.Type.STRING, false);
-      return new Token(quoted.type(), StringEscapes.decodeUnicode(quoted.value(), peekEscapeCharacter()), start, index);
+      return new Token(
+          quoted.type(),
+          StringEscapes.decodeUnicode(quoted.value(), peekEscapeCharacter()),
+          start,
+          index);
     } else if (isWordStart(first)) {
       return readWord(start);
     } else if (isDigit(first) || (first == '.' && isDigit(peek(1)))) {

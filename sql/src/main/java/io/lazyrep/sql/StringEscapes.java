@@ -13,6 +13,7 @@ final class StringEscapes {
       Pattern.compile(
           "\\\\(?:([0-7]{1,3})|x(\\p{XDigit}{1,2})|(u\\p{XDigit}{4}(?:\\\\u[dD][c-fC-F]\\p{XDigit}{2})?|U00(?:0\\p{XDigit}|10)\\p{XDigit}{4})|(.))",
           Pattern.DOTALL);
+
   /** A format whose argument matches the escape character. */
   private static final String UNICODE_ESCAPE =
       "%1$s(?:(\\p{XDigit}{4}(?:%1$s[dD][c-fC-F]\\p{XDigit}{2})?|\\+(?:0\\p{XDigit}|10)\\p{XDigit}{4})|%1$s)";

@@ -9,7 +9,12 @@ package io.lazyrep.core.execution;
  * @param indexId the object id of a new index, or 0 for another command
  */
 public record IndexChangeRequest(
-    String changeId, Phase phase, SessionState state, Statement statement, boolean isClusterBusy, long indexId) {
+    String changeId,
+    Phase phase,
+    SessionState state,
+    Statement statement,
+    boolean isClusterBusy,
+    long indexId) {
   /** Each phase up to {@link #DRAIN} includes the earlier ones. */
   public enum Phase {
     /** Check the statement, and build a pending index beside the writers. */

@@ -1,7 +1,7 @@
 package io.lazyrep.dispatcher.maintenance;
 
-import io.lazyrep.core.certification.client.ObjectIds;
 import io.lazyrep.core.SqlError;
+import io.lazyrep.core.certification.client.ObjectIds;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.IndexChangeRequest;
 import io.lazyrep.core.execution.IndexChangeRequest.Phase;

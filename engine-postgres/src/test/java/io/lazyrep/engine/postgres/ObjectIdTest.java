@@ -2,7 +2,6 @@ package io.lazyrep.engine.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.changes.Changes;
 import io.lazyrep.engine.postgres.changes.Step;
@@ -11,6 +10,7 @@ import io.lazyrep.engine.postgres.schema.SessionSettings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -199,17 +199,7 @@ class ObjectIdTest {
         OLD_LOG_SETTING, "CREATE SCHEMA old", "CREATE TABLE old.audit (source regclass)");
     assertThat(PAIR.getSqlState(call)).isEqualTo("0A000");
     PAIR.commit("DROP TABLE old.audit");
-    // The rows of this schema must not store a regclass, but its constants can.
-    String[] schema =
-        Stream.of(readStatements("schema.sql"))
-            .map(
-                sql ->
-                    sql.replace("source regclass", "source text")
-                        .replace(
-                            "regclass[] DEFAULT '{venues}'",
-                            "text[] DEFAULT '{venues}'::regclass[]"))
-            .toArray(String[]::new);
-    commitWithSetting(OLD_LOG_SETTING, schema);
+    commitWithSetting(OLD_LOG_SETTING, readSchemaWithoutStoredIds());
     commitWithSetting(
         OLD_LOG_SETTING,
         "CREATE TYPE link AS (source regclass)",
@@ -226,6 +216,46 @@ class ObjectIdTest {
     assertIntactSchema(expected);
     assertThat(PAIR.first.capture(call)).isNull();
     assertThat(PAIR.queryRows(relationIds)).isEqualTo(ids);
+    PAIR.commit("DROP SCHEMA old CASCADE");
+  }
+
+  @Test
+  void upgradeGivesOldObjectsEqualIdsWhateverTheVersionOfEachReplica() throws IOException {
+    String listIds =
+        """
+        SELECT 'relation', oid FROM pg_class WHERE relnamespace = 'public'::regnamespace
+        UNION ALL SELECT 'row type', 'renamed'::regtype
+        UNION ALL SELECT 'constraint', oid FROM pg_constraint WHERE connamespace = 'public'::regnamespace
+        UNION ALL SELECT 'trigger', oid FROM pg_trigger WHERE tgname !~ 'lazyrep'
+        UNION ALL SELECT 'schema', 'old'::regnamespace ORDER BY 1, 2""";
+    commitWithSetting(OLD_LOG_SETTING, readSchemaWithoutStoredIds());
+    commitWithSetting(
+        OLD_LOG_SETTING,
+        "CREATE SCHEMA old",
+        "CREATE TABLE first (id serial PRIMARY KEY)",
+        "CREATE TABLE second (id int REFERENCES first)");
+    Writeset rename =
+        captureWithSetting(
+            OLD_LOG_SETTING,
+            "ALTER TABLE first RENAME TO renamed",
+            "ALTER TABLE second RENAME TO first",
+            "CREATE TABLE third (id int PRIMARY KEY)");
+    PAIR.apply(PAIR.first, List.of(rename));
+    List<String> expected = PAIR.first.queryRows(readScript("describe.sql"));
+
+    for (ReplicaPair.Node node : List.of(PAIR.first, PAIR.second)) {
+      executeAsAgent(node, "DELETE FROM lazyrep_internal.completed_id_upgrades");
+      node.reopenDatabase();
+    }
+    PAIR.apply(PAIR.second, List.of(rename));
+
+    List<String> ids = PAIR.queryRows(listIds);
+    PAIR.commit("INSERT INTO renamed VALUES (1)", "INSERT INTO first VALUES (1)");
+    assertIntactSchema(expected);
+    PAIR.commit("ALTER TABLE third RENAME TO fourth");
+    PAIR.second.reopenDatabase();
+    assertThat(PAIR.queryRows(listIds)).isEqualTo(ids);
+    PAIR.commit("DROP SCHEMA old");
   }
 
   @Test
@@ -310,6 +340,12 @@ class ObjectIdTest {
 
   /** Commits {@code statements} with {@code setting} in the place of the ids of each step. */
   private static void commitWithSetting(String setting, String... statements) {
+    Writeset writeset = captureWithSetting(setting, statements);
+    PAIR.apply(PAIR.first, List.of(writeset));
+    PAIR.apply(PAIR.second, List.of(writeset));
+  }
+
+  private static Writeset captureWithSetting(String setting, String... statements) {
     Writeset captured = PAIR.first.capture(statements);
     List<Step> steps =
         Changes.decode(captured.changes()).steps().stream()
@@ -323,15 +359,12 @@ class ObjectIdTest {
                             ddl.sql())
                         : step)
             .toList();
-    Writeset writeset =
-        new Writeset(
-            captured.snapshotVersion(),
-            captured.changesSchema(),
-            captured.tables(),
-            List.of(),
-            new Changes(steps).encode());
-    PAIR.apply(PAIR.first, List.of(writeset));
-    PAIR.apply(PAIR.second, List.of(writeset));
+    return new Writeset(
+        captured.snapshotVersion(),
+        captured.changesSchema(),
+        captured.tables(),
+        List.of(),
+        new Changes(steps).encode());
   }
 
   private static void executeAsAgent(ReplicaPair.Node node, String sql) {
@@ -340,6 +373,18 @@ class ObjectIdTest {
             () -> node.connector.connectAsSuperuser(SessionSettings.createAgentSettings()));
     node.server.await(
         () -> connection.executeScript(sql).whenComplete((result, failure) -> connection.close()));
+  }
+
+  /** The rows of this schema store no id, but its constants do. */
+  private static String[] readSchemaWithoutStoredIds() throws IOException {
+    return Stream.of(readStatements("schema.sql"))
+        .map(
+            sql ->
+                sql.replace("source regclass", "source text")
+                    .replace("regtype DEFAULT 'venues'", "text DEFAULT 'venues'::regtype")
+                    .replace(
+                        "regclass[] DEFAULT '{venues}'", "text[] DEFAULT '{venues}'::regclass[]"))
+        .toArray(String[]::new);
   }
 
   private static String[] readStatements(String name) throws IOException {

@@ -2,18 +2,12 @@ package io.lazyrep.engine.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.core.certification.client.ObjectIds;
-import io.lazyrep.engine.postgres.calls.TransactionCalls;
-import io.lazyrep.pgwire.ErrorFields;
-import io.netty.buffer.ByteBuf;
-import java.io.UncheckedIOException;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.concurrent.atomic.AtomicLong;
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.certification.client.ObjectIds;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.calls.TransactionCalls;
 import io.lazyrep.engine.postgres.capture.CapturedChanges;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
@@ -23,11 +17,16 @@ import io.lazyrep.engine.postgres.connection.QueryResult;
 import io.lazyrep.engine.postgres.connection.Row;
 import io.lazyrep.engine.postgres.database.ReplicatedDatabase;
 import io.lazyrep.engine.postgres.schema.SessionSettings;
+import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.replica.engine.EngineSnapshot;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -35,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -71,7 +71,8 @@ final class ReplicaPair implements BeforeAllCallback, BeforeEachCallback, AfterA
     private void answerCall(ByteBuf message) {
       ErrorFields notice = ErrorFields.read(message.slice().skipBytes(WireFormat.HEADER_BYTES));
       if (TransactionCalls.isCall(notice) && notice.getMessage().startsWith("object_ids ")) {
-        long firstId = NEXT_OBJECT_ID.getAndAdd(Long.parseLong(notice.getMessage().split(" ", 2)[1]));
+        long firstId =
+            NEXT_OBJECT_ID.getAndAdd(Long.parseLong(notice.getMessage().split(" ", 2)[1]));
         Path file = connector.getSocketDirectory().resolve("reply.new");
         try {
           Files.writeString(file, notice.fields().get('D') + firstId);

@@ -74,9 +74,8 @@ final class StepBuilder {
   /** Adds the ids of the command's new objects to the JSON object of its settings. */
   private static String formatSettings(CaptureEvent start, CaptureEvent end) {
     String settings = start.getText(0);
-    return end.second() == null
-        ? settings
-        : "{\"lazyrep_internal.object_ids\": " + end.getSecondText() + ", " + settings.substring(1);
+    String ids = end.second() == null ? "{}" : end.getSecondText();
+    return "{\"lazyrep_internal.object_ids\": " + ids + ", " + settings.substring(1);
   }
 
   boolean changesSchema() {

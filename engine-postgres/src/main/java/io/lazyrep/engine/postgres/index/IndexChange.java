@@ -1,7 +1,5 @@
 package io.lazyrep.engine.postgres.index;
 
-import java.time.Duration;
-import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.Hashing;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
@@ -10,6 +8,7 @@ import io.lazyrep.core.execution.IndexChangeRequest.Phase;
 import io.lazyrep.core.execution.IndexChangeStatus;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.runtime.Futures;
+import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.engine.postgres.apply.Applier;
 import io.lazyrep.engine.postgres.apply.IndexMembership;
 import io.lazyrep.engine.postgres.catalog.Catalog;
@@ -19,6 +18,7 @@ import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.QueryResult;
 import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.sql.ConcurrentStatement;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
@@ -172,7 +172,8 @@ final class IndexChange {
     CompletableFuture<?> hidden =
         runAfter(build("building", schemaVersion), this::findBuiltIndex)
             .thenRun(() -> membershipListener.accept(membership));
-    CompletableFuture<?> unused = runAfter(runAfter(hidden, () -> awaitTransactions("0")), this::renumberPendingIndex);
+    CompletableFuture<?> unused =
+        runAfter(runAfter(hidden, () -> awaitTransactions("0")), this::renumberPendingIndex);
     return runAfter(runAfter(unused, () -> setState("ready")), applier::reloadCatalog);
   }
 
@@ -235,7 +236,7 @@ final class IndexChange {
                   plan.runsUserCode(),
                   state,
                   connection == null ? 0 : connection.getProcessId(),
- request.indexId());
+                  request.indexId());
               return job.query("SELECT lazyrep_internal.mark_index_ids()");
             });
     return plan.runsUserCode() ? runAfter(registered, applier::reloadCatalog) : registered;
@@ -245,7 +246,9 @@ final class IndexChange {
     return applier
         .runLocalJob(
             job ->
-                job.query("SELECT lazyrep_internal.find_built_index($1::text)::oid::int8", request.changeId()))
+                job.query(
+                    "SELECT lazyrep_internal.find_built_index($1::text)::oid::int8",
+                    request.changeId()))
         .thenApply(
             result -> {
               requireIndex(!result.getOnlyRow().isNull(0));
@@ -311,9 +314,7 @@ final class IndexChange {
 
   private CompletableFuture<?> stopSteps() {
     isStopped = true;
-    return connection == null
-        ? renumberer.stop()
-        : backends.terminate(connection.getProcessId());
+    return connection == null ? renumberer.stop() : backends.terminate(connection.getProcessId());
   }
 
   /** Stops it, and removes its pending indexes and its row. */
@@ -330,19 +331,21 @@ final class IndexChange {
             restored ->
                 applier.runLocalJob(
                     job -> {
-                        job.enqueue(
-                            "DELETE FROM lazyrep_internal.index_changes WHERE change_id = $1::text"
-                                + " RETURNING CASE WHEN runs_user_code THEN lazyrep_internal.invalidate_table(table_id) END",
-                            changeId);
- return job.query("SELECT lazyrep_internal.unmark_index_ids()");
-}))
+                      job.enqueue(
+                          "DELETE FROM lazyrep_internal.index_changes WHERE change_id = $1::text"
+                              + " RETURNING CASE WHEN runs_user_code THEN lazyrep_internal.invalidate_table(table_id) END",
+                          changeId);
+                      return job.query("SELECT lazyrep_internal.unmark_index_ids()");
+                    }))
         .thenCompose(
             deleted ->
                 // The table may need its owner's rights no longer, and REINDEX changes object ids.
                 hasCommitted ? CompletableFuture.completedFuture(null) : applier.reloadCatalog());
   }
 
-  /** A failed {@code REINDEX} can have replaced some indexes. A schema change can interrupt this. */
+  /**
+   * A failed {@code REINDEX} can have replaced some indexes. A schema change can interrupt this.
+   */
   private CompletableFuture<Void> restoreIdsAfterStop() {
     if (statement.kind() != ConcurrentStatement.Kind.REINDEX) {
       return CompletableFuture.completedFuture(null);

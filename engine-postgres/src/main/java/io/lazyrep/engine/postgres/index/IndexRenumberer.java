@@ -63,7 +63,9 @@ final class IndexRenumberer {
                     (Row row) -> renumberIndex(row.getLong(0), row.getLong(1), row.getLong(2))));
   }
 
-  /** Prevents further attempts. The future completes once the backend of a running one has ended. */
+  /**
+   * Prevents further attempts. The future completes once the backend of a running one has ended.
+   */
   CompletableFuture<?> stop() {
     isStopped = true;
     return connection == null
@@ -111,7 +113,8 @@ final class IndexRenumberer {
       return CompletableFuture.completedFuture(null);
     }
     return opened
-        .executeScript("CALL lazyrep_internal.await_transactions(%d, '0')".formatted(target.tableOid()))
+        .executeScript(
+            "CALL lazyrep_internal.await_transactions(%d, '0')".formatted(target.tableOid()))
         .thenCompose(waited -> opened.executeScript("SET lock_timeout = " + timeoutMillis))
         .thenCompose(
             set -> {

@@ -52,7 +52,7 @@ public final class SchemaInstaller {
           "ids/capture.sql",
           "ids/replay.sql",
           "ids/legacy.sql",
-          "ids/old-object-ids.sql",
+          "ids/upgrade.sql",
           "ids/indexes.sql",
           "index-changes.sql",
           "clustered-index.sql",
@@ -137,7 +137,12 @@ public final class SchemaInstaller {
             .replace("@EVENT_PLANNER_SETTINGS@", EVENT_PLANNER_SETTINGS + "@ALLOW_VIEWS@")
             .replace("@ALLOW_VIEWS@", canRestrictViews ? ALLOW_VIEWS : "")
             .replace("'@SECRET_HASH@'", "pg_catalog.decode('" + hashSecret(secret) + "', 'hex')");
-    return connection.executeScript(script).thenAccept(result -> {});
+    return connection
+        .executeScript(script)
+        .thenCompose(
+            installed ->
+                connection.executeScript("SELECT lazyrep_internal.stop_outdated_vacuums()"))
+        .thenAccept(result -> {});
   }
 
   private static String hashSecret(byte[] secret) {

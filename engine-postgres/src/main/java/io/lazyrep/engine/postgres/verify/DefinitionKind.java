@@ -1,10 +1,10 @@
 package io.lazyrep.engine.postgres.verify;
 
 /**
- * The queries that describe each kind of object. They have only the OIDs that the log has assigned, and omit what one
- * replica may have alone: temporary objects, pending indexes, a table's fillfactor, whose default
- * comes from the configuration at the time of the apply, and the parameters of a TOAST table, which
- * VACUUM FULL and CLUSTER can drop without a schema change.
+ * The queries that describe each kind of object. They have only the OIDs that the log has assigned,
+ * and omit what one replica may have alone: temporary objects, pending indexes, a table's
+ * fillfactor, whose default comes from the configuration at the time of the apply, and the
+ * parameters of a TOAST table, which VACUUM FULL and CLUSTER can drop without a schema change.
  */
 enum DefinitionKind {
   /**

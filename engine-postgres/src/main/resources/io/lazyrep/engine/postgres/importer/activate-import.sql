@@ -19,9 +19,10 @@ SELECT format('SELECT lazyrep_internal.register_sequence(%1$L, gen_random_uuid()
   'last_value, is_called) FROM %1$s', oid::regclass)
 FROM lazyrep_internal.user_relations WHERE relkind = 'S' \gexec
 
--- Every replica copies these files, so renumber_relations must not change the ids.
+-- Every replica copies these files, so the ids are equal.
+SELECT lazyrep_internal.complete_id_upgrade();
 INSERT INTO lazyrep_internal.assigned_ids
-SELECT object_id FROM lazyrep_internal.numbered_objects WHERE object_id >= 16384 ON CONFLICT DO NOTHING;
+SELECT object_id FROM lazyrep_internal.replicated_objects WHERE object_id >= 16384 ON CONFLICT DO NOTHING;
 
 SELECT format('ALTER EVENT TRIGGER %I ENABLE', evtname)
 FROM pg_event_trigger WHERE evtenabled = 'D' \gexec

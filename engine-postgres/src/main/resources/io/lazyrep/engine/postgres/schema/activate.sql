@@ -34,6 +34,7 @@ ALTER EVENT TRIGGER lazyrep_index_build_end ENABLE REPLICA;
 
 SELECT lazyrep_internal.discard_index_changes();
 SELECT lazyrep_internal.restore_index_ids();
+SELECT lazyrep_internal.derive_old_ids(false);
 SELECT lazyrep_internal.prepare_scanner(relowner)
 FROM (SELECT DISTINCT relowner FROM lazyrep_internal.user_relations) owners;
 -- Inheritance children of formats 1 to 3 lack these triggers, and others can lack a column.

@@ -441,8 +441,10 @@ END $$;
 CREATE OR REPLACE FUNCTION lazyrep_internal.finish_confined_change() RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
-    relation_ids oid[] := ARRAY(SELECT relation_id FROM lazyrep_internal.own_locks WHERE blocks_writers);
+    relation_ids oid[];
 BEGIN
+    PERFORM lazyrep_internal.derive_old_ids(true);
+    relation_ids := ARRAY(SELECT relation_id FROM lazyrep_internal.own_locks WHERE blocks_writers);
     PERFORM lazyrep_internal.install_capture_triggers(relation_ids);
     PERFORM lazyrep_internal.prepare_runner(relowner)
     FROM (SELECT DISTINCT relowner FROM lazyrep_internal.user_relations WHERE oid = ANY (relation_ids)) owners;

@@ -13,8 +13,8 @@ BEGIN
         RETURN;
     END IF;
     -- These commands only exclude DDL. LOCK accepts neither an index nor a materialized view.
-    EXECUTE format('ALTER TABLE ONLY %s RESET (lazyrep_unused); ALTER INDEX %s RESET (lazyrep_unused)',
-        table_id, index_id::regclass);
+    EXECUTE format('ALTER TABLE ONLY %s RESET (lazyrep_unused); COMMENT ON INDEX %s IS %L',
+        table_id, index_id::regclass, obj_description(index_id, 'pg_class'));
     PERFORM lazyrep_internal.invalidate_relations(lazyrep_internal.renumber_catalog_rows(
         jsonb_build_object('pg_class', jsonb_build_object(index_id, new_id)), false));
     PERFORM lazyrep_internal.lock_renumbered_relations(ARRAY[table_id]);

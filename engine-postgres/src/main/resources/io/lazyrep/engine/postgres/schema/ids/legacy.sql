@@ -27,29 +27,6 @@ BEGIN
     END IF;
 END $$;
 
--- Since PostgreSQL 17, the transaction that has created an enum may use the values that it adds. The
--- server knows that type by its old id, so it would refuse them. It does not know their new ids, which
--- are odd because even ones must be in the order of the values.
-CREATE OR REPLACE FUNCTION lazyrep_internal.renumber_added_enum_values(first_id oid, last_id oid) RETURNS void
-LANGUAGE plpgsql AS $$
-DECLARE
-    old_id oid;
-    new_id oid;
-BEGIN
-    FOR old_id IN
-        SELECT e.oid FROM pg_enum e JOIN pg_type t ON t.oid = enumtypid
-        WHERE e.oid BETWEEN first_id AND last_id AND t.oid NOT BETWEEN first_id AND last_id
-            AND lazyrep_internal.is_own_row(e.tableoid, e.ctid, e.xmin)
-            AND lazyrep_internal.is_own_row(t.tableoid, t.ctid, t.xmin)
-    LOOP
-        LOOP
-            new_id := pg_nextoid('pg_enum', 'oid', 'pg_enum_oid_index');
-            EXIT WHEN new_id::bigint % 2 = 1;
-        END LOOP;
-        UPDATE pg_enum SET oid = new_id WHERE oid = old_id;
-    END LOOP;
-END $$;
-
 -- Returns id_maps with ids from next_id on, in the order of objects.
 CREATE OR REPLACE FUNCTION lazyrep_internal.take_consecutive_ids(objects lazyrep_internal.numbered_objects[], next_id bigint)
 RETURNS jsonb LANGUAGE plpgsql AS $$

@@ -90,13 +90,14 @@ END $$;
 -- takes one statement, because the server reads the catalogs again after each.
 --
 -- The server keeps the cache entry of a relation that its transaction has created or truncated, and
--- fails if that has no row in pg_class. So the old id of a new one passes to an empty view, which is then dropped.
+-- fails if that has no row in pg_class. So its old id passes to an empty view, which is then dropped.
 CREATE OR REPLACE FUNCTION lazyrep_internal.renumber_catalog_rows(id_maps jsonb, are_new boolean) RETURNS oid[]
 LANGUAGE plpgsql AS $$
 DECLARE
     relation_map jsonb := id_maps -> 'pg_class';
     relation_ids oid[] := lazyrep_internal.list_old_ids(relation_map);
-    placeholder_ids oid[] := CASE WHEN are_new THEN relation_ids ELSE '{}' END;
+    placeholder_ids oid[] := ARRAY(
+        SELECT oid FROM pg_class WHERE oid = ANY (relation_ids) AND lazyrep_internal.is_own_row(tableoid, ctid, xmin));
     indexes pg_class[] := lazyrep_internal.mark_indexes_as_views(relation_ids);
     changed_ids oid[];
 BEGIN
@@ -149,9 +150,9 @@ BEGIN
 END $$;
 
 -- Gives objects the unused ids that the maps name. No stored value may hold an old one. referencing_type_ids
--- are the other user-defined types whose constants can.
-CREATE OR REPLACE FUNCTION lazyrep_internal.renumber_objects(id_maps jsonb, are_new boolean, referencing_type_ids oid[])
-RETURNS void LANGUAGE plpgsql SET enable_seqscan = on SET enable_bitmapscan = on AS $$
+-- are the other user-defined types whose constants can. Returns the relations whose rows have changed.
+CREATE OR REPLACE FUNCTION lazyrep_internal.replace_ids(id_maps jsonb, are_new boolean, referencing_type_ids oid[])
+RETURNS oid[] LANGUAGE plpgsql SET enable_seqscan = on SET enable_bitmapscan = on AS $$
 DECLARE
     relation_map jsonb := id_maps -> 'pg_class';
     relation_ids oid[] := lazyrep_internal.list_old_ids(relation_map);
@@ -188,6 +189,13 @@ BEGIN
         INTO changed_ids USING id_maps, new_values, changed_ids;
     END LOOP;
     PERFORM lazyrep_internal.invalidate_relations(changed_ids);
-    -- The agent reloads the relations that the transaction has locked.
-    PERFORM lazyrep_internal.lock_renumbered_relations(lazyrep_internal.map_ids(relation_ids, relation_map));
+    RETURN changed_ids;
+END $$;
+
+-- Like replace_ids. The agent reloads the relations that the transaction has locked.
+CREATE OR REPLACE FUNCTION lazyrep_internal.renumber_objects(id_maps jsonb, are_new boolean, referencing_type_ids oid[])
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM lazyrep_internal.replace_ids(id_maps, are_new, referencing_type_ids);
+    PERFORM lazyrep_internal.lock_renumbered_relations(lazyrep_internal.list_new_ids(id_maps -> 'pg_class'));
 END $$;
