@@ -1,4 +1,6 @@
-# A new unique index precedes the older ones in its own transaction (open)
+# A new unique index precedes the older ones in its own transaction
+
+**Status.** This page describes format 4. [Object ids from the log](object-ids.md) has replaced its design, and lists what is still open.
 
 Found by a model that compared SQL with one server. It is a regression of the [equal object ids](bug-object-ids-differ.md), which stay
 because a lock with two holders is worse.

@@ -1,5 +1,7 @@
 # One object id named different objects on different replicas
 
+**Status.** This page describes format 4. [Object ids from the log](object-ids.md) has replaced its design, and lists what is still open.
+
 The project's notes knew that ids differ. A model that tested applications found three wrong answers from it:
 
 - `pg_advisory_xact_lock('tickets'::regclass::int, show_id)` had one holder per replica, and shows were oversold.

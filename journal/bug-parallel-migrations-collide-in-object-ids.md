@@ -1,5 +1,7 @@
 # Concurrent slow migrations took the same object ids
 
+**Status.** This page describes format 4. [Object ids from the log](object-ids.md) has replaced its design, and lists what is still open.
+
 **Found** by a model that tested the core. Three transactions of over 200 ms created different tables at the same time, and all but
 one got `40001`. The ids stayed equal on the replicas. It was a regression of the [equal object ids](bug-object-ids-differ.md).
 

@@ -1,4 +1,6 @@
-# The renumbering of an upgrade fails for a large schema (open)
+# The renumbering of an upgrade fails for a large schema
+
+**Status.** This page describes format 4. [Object ids from the log](object-ids.md) has replaced its design, and lists what is still open.
 
 Found by a model that tested upgrades, with 1,000 partitions of 16 indexes each.
 

@@ -1,5 +1,7 @@
 # `renumber_relations` changed equal ids and left different ones
 
+**Status.** This page describes format 4. [Object ids from the log](object-ids.md) has replaced its design, and lists what is still open.
+
 **Found** by a model that tested the operator's tools. Both faults came with [that procedure](bug-object-ids-differ.md), which takes
 the objects whose id is not in `assigned_ids` on its own replica.
 

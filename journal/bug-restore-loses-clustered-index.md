@@ -1,5 +1,7 @@
 # The index that CLUSTER chose was not in the log
 
+**Status.** This page describes format 4. [Object ids from the log](object-ids.md) has replaced its design, and lists what is still open.
+
 Found by a model that tested the operator's tools.
 
 **Symptom.** After a restore, `CLUSTER seats` got 42704.

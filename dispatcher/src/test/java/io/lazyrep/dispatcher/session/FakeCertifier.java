@@ -234,6 +234,11 @@ final class FakeCertifier implements CertifierClient {
     if (command instanceof Command.ReadCounters) {
       return answer(() -> new CommandResult.Counters(Map.of()), callback);
     }
+    if (command instanceof Command.DrawValues draw) {
+      long firstValue = draw.sequence().origin().value();
+      return answer(
+          () -> new CommandResult.Grant(firstValue, draw.count(), 0, 0, false, false), callback);
+    }
     Command.ClaimHome claim = (Command.ClaimHome) command;
     return answer(
         () -> {

@@ -1,0 +1,68 @@
+# Object ids from the log, final at creation
+
+## Problem
+
+Format 4 [renumbered new objects](bug-object-ids-differ.md) when replicas applied their DDL, from an id that came from the origin's clock.
+An id that the creating transaction stored, or that its driver cached, was wrong after the commit. Constraints, triggers, enum values and
+concurrently built indexes kept local ids, and an upgrade needed a manual call.
+
+## New objects
+
+| option | outcome |
+|---|---|
+| Choose the id before the command | Not built. Only `pg_upgrade` may, in binary upgrade mode. The server's counter only moves forward, and all backends share it. |
+| A block of ids for each replica | Not built. Ids would not follow the order of creation, in which the server checks indexes and scans inheritance children. |
+| **Renumber in the origin's event trigger, with one draw from a certifier counter for each command** | No later statement sees the local id. The step logs each id under a hash of the object's identity. |
+
+A trial that rolls back no longer renumbers, so a statement is still renumbered twice on its origin. It also waits for one log entry.
+The machine was too loaded for a measurement of DDL latency.
+
+The counter starts at 2,075,000,000, above the clock's range, so it needs no minimum from a replica, and a dispatcher can draw from it too.
+After 72 million ids they exceed 2^31, as on any old server.
+
+The server remembers some facts of the current transaction by the old id:
+
+- `COPY FREEZE` needs a table that is new. The origin therefore truncates the empty table once. A table from `CREATE TABLE AS` with
+  rows, or a partition that a foreign key references, loses that ability.
+- A value that is added to an existing enum must stay unusable, because the origin always rolls back and an index could keep it.
+  So only the replicas renumber it.
+- Wrong guess: that a trial needs no renumbering at all. On PostgreSQL 18 it got `55P04` for a value added to a new enum.
+
+## Concurrent index commands
+
+The server commits a concurrent build's id before any hook can change it, and two ids for one file would have different
+extension locks. So renumbering needs the table's exclusive lock.
+
+| option | outcome |
+|---|---|
+| Take it in the applier, at the logged commit | It aborts the table's open transactions. It remains the fallback, and the path of a replica that has missed the build. |
+| **Change the catalog rows first, and lock only for the commit, with a short timeout and retries** | `ConcurrentIndexTest.abortsNoWriter` passes, whose four writers never retry. |
+| Log `REINDEX`, with new ids | Not built. A replica that has missed it needs no rebuild, only the same id. |
+| **Give the rebuilt index its old id** | `REINDEX` then has no effect that the log could lack. A row in `pg_depend` remembers the id, because the server moves it to the new index, and it survives renames and crashes. |
+
+Wrong guess: that only new objects need a placeholder for their old id. A replica that builds the index at the commit failed with
+"deleted while still in use". The rule is now that this transaction has written the relation's row.
+
+`CLUSTER ... USING` used to log its mark afterwards, so intact replicas differed meanwhile, and `verify` could not compare it. It is now logged
+first. The cost is that a failed `CLUSTER` outside a transaction block leaves the mark.
+
+## Objects of older formats
+
+| option | outcome |
+|---|---|
+| A replica submits a renumbering after the upgrade | Not built. It races with the first clients, and adds versions to a restored log. |
+| Rebuild all replicas from one | Not built. It would equalize every id, but copies the whole database to each replica, and an attached server needs an operator. |
+| **Derive the id from the current name, until the first DDL of format 5** | It needs no log entry, and replicas may be at different versions. At a start it takes no locks, so 10,000 views fit a small lock table. |
+
+Without locks, autovacuum stored statistics under an old id, which a test found. A start therefore ends the workers after that commit.
+
+An [earlier attempt](bug-object-ids-differ.md#failed-attempts) included all types, and failed because stored arrays and composite values hold their ids.
+This one changes no stored value, and so omits those types, and enum values. Routines and roles were not attempted.
+
+## What remains
+
+- The objects that [docs/sql.md](../docs/sql.md#catalogs-and-object-ids) lists. For an extension's routines and operators no attempt was built: its
+  script can store them in expressions, and the cache of operator classes is never invalidated.
+- `verify` compares only ids from the log, because a difference in the others cannot be repaired without a rebuild.
+- Reasoned: once a server's own counter has reached the cluster's range, a local object, such as a TOAST table, can have the id of a new one.
+  The origin then draws again. Another replica keeps its local id for the new object, logs a warning, and `verify` reports it.
