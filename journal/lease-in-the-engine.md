@@ -44,6 +44,11 @@ The alternatives were reasoned, not built.
   its pool has six connections. A suspended request now counts as running, and its repetition inherits the closed tables.
 - **The snapshot after `LOCK TABLE`.** The version at the start of the transaction is a lower bound that conflicts with the
   holder. The engine now reads the position table in the snapshot itself.
+- **DDL at snapshot isolation starved.** It was certified from the start of its statement, so it lost to each writer that it
+  had waited for: beside four writers of one row, a schema change got `40001` for 90 s. Fences had hidden that. In a leased
+  table, DDL with a lock that excludes writers now conflicts with no earlier commit of rows. If the transaction has also
+  queried the table, it is still certified from its snapshot. That includes the validation of `ADD FOREIGN KEY`, which can
+  therefore starve unless it runs at `READ COMMITTED` or follows `LOCK TABLE`.
 
 A wrong guess: `pg_current_xact_id_if_assigned()` is not the server's function in a client's backend. It draws an id from
 the log.

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.capture;
 
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.message.Command;
@@ -71,6 +72,7 @@ public final class CapturedChanges {
 
   private @Nullable LargeSubmission submission;
   private boolean keepsLocks;
+ private TableSet leasedTables = TableSet.NONE;
   private Function<Command.AddPart, Command> partWrapper = part -> part;
 
   /** {@code initialCatalog} is the schema before the transaction's first write. */
@@ -113,8 +115,13 @@ public final class CapturedChanges {
     return largeRows != null;
   }
 
-  /** {@code wrapper} returns the command that logs a part, if the transaction is large. */
-  public void setPartWrapper(Function<Command.AddPart, Command> wrapper) {
+  /**
+   * Declares that the transaction has leased {@code tables}.
+   *
+   * @param wrapper returns the command that logs a part, if the transaction is large
+   */
+  public void setLease(TableSet tables, Function<Command.AddPart, Command> wrapper) {
+    leasedTables = tables;
     partWrapper = wrapper;
   }
 
@@ -319,7 +326,7 @@ public final class CapturedChanges {
               "Run CREATE TABLE AS without EXPLAIN, and REASSIGN OWNED as a plain statement."));
     }
     ConflictKeyBuilder keys =
-        new ConflictKeyBuilder(catalog, events, changesSchema, snapshotVersion, statementVersions);
+        new ConflictKeyBuilder(catalog, events, changesSchema, snapshotVersion, statementVersions, leasedTables);
     List<Step> allSteps = new ArrayList<>(steps.buildWithKeyChanges());
     allSteps.addAll(callEffects.getSequenceBounds());
     return new Draft(
@@ -501,7 +508,7 @@ public final class CapturedChanges {
           .filter(event -> event.kind() == CaptureEvent.INDEX_SETTINGS)
           .forEach(input::add);
       return new ConflictKeyBuilder(
-          catalog, input, expectedHash != null, snapshotVersion, statementVersions);
+          catalog, input, expectedHash != null, snapshotVersion, statementVersions, leasedTables);
     }
 
     @Override

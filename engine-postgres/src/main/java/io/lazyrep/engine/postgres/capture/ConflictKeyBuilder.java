@@ -1,5 +1,7 @@
 package io.lazyrep.engine.postgres.capture;
 
+import java.util.stream.Collectors;
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.Hashing;
 import io.lazyrep.core.lease.LockMarker;
 import io.lazyrep.core.runtime.Futures;
@@ -85,13 +87,13 @@ final class ConflictKeyBuilder {
    * @param catalog the schema before the transaction, under whose names earlier writesets were
    *     certified
    * @param statementVersions the applied version before each statement that can run DDL, by hash
+   * @param leasedTables those in which no writeset can pass a lock of the transaction
    */
   ConflictKeyBuilder(
       Catalog catalog,
       List<CaptureEvent> events,
       boolean changesSchema,
-      long snapshotVersion,
-      Map<String, Long> statementVersions) {
+      long snapshotVersion, Map<String, Long> statementVersions, TableSet leasedTables) {
     this.catalog = catalog;
     this.snapshotVersion = snapshotVersion;
     indexSettings = new IndexSettingsHistory(events);
@@ -100,7 +102,7 @@ final class ConflictKeyBuilder {
         truncatedOids.add(event.relationOid());
       }
     }
-    addTableLocks(events, statementVersions);
+    addTableLocks(events, statementVersions, leasedTables);
     if (!changesSchema) {
       addExclusiveReadLocks(events);
     }
@@ -132,10 +134,11 @@ final class ConflictKeyBuilder {
   }
 
   /**
-   * DDL sees the latest rows under its lock, so only writesets after its start conflict. A query
+   * DDL sees the latest rows under its lock, so only writesets after its start conflict, and in a leased table none. A query
    * sees the snapshot instead, so a table that one has used must be unchanged since then.
    */
-  private void addTableLocks(List<CaptureEvent> events, Map<String, Long> statementVersions) {
+  private void addTableLocks(List<CaptureEvent> events, Map<String, Long> statementVersions, TableSet leasedTables) {
+    Set<Long> writeProtectedOids = events.stream().filter(event -> event.kind() == CaptureEvent.TABLE_LOCK).map(CaptureEvent::relationOid).collect(Collectors.toSet());
     Set<Long> lockedOids = new HashSet<>();
     boolean ignoresRows = onlyAddsColumns(events);
     for (CaptureEvent event : events) {
@@ -146,10 +149,9 @@ final class ConflictKeyBuilder {
         String rootName = catalog.findRootName(event.relationOid());
         if (rootName != null) {
           long version = hasStatement ? statementVersions.getOrDefault(event.getText(0), 0L) : 0;
-          getAccess(rootName).raiseToWrite();
-          lockTable(
-              findLockName(event.relationOid(), rootName),
-              ignoresRows && version > 0 ? Long.MAX_VALUE : Math.max(version, snapshotVersion));
+          boolean excludesWriters = leasedTables.contains(rootName) && writeProtectedOids.contains(event.relationOid());
+ getAccess(rootName).raiseToWrite(); lockTable( findLockName(event.relationOid(), rootName),
+              (ignoresRows || excludesWriters) && version > 0 ? Long.MAX_VALUE : Math.max(version, snapshotVersion));
         }
       }
     }

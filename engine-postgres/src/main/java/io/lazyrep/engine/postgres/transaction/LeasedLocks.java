@@ -214,8 +214,8 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
   }
 
   @Override
-  public Command wrapPart(Command.AddPart part) {
-    return home.wrap(part, findLockedTables(part.writeset()));
+  public void beginBuild(CapturedChanges changes) {
+    changes.setLease(home.getLeasedTables(), part -> home.wrap(part, findLockedTables(part.writeset())));
   }
 
   @Override

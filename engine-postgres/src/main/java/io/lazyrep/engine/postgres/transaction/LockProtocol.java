@@ -59,10 +59,8 @@ interface LockProtocol {
   /** Must directly follow the last reply of the last run. */
   CapturedChanges.VersionAssigner createVersionAssigner();
 
-  /** Returns the command that logs {@code part} of a large transaction. */
-  default Command wrapPart(Command.AddPart part) {
-    return part;
-  }
+  /** Precedes each build of the writeset. */
+  default void beginBuild(CapturedChanges changes) {}
 
   /** Returns a future of what must be certified for the built {@code writeset}, or of null. */
   default CompletableFuture<@Nullable Writeset> finishWriteset(@Nullable Writeset writeset) {

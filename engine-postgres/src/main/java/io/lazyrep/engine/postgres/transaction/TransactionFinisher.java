@@ -245,7 +245,7 @@ final class TransactionFinisher {
   private CompletableFuture<@Nullable Writeset> buildWriteset(
       CapturedChanges changes, CapturedChanges.VersionAssigner assigner) {
     LockProtocol protocol = transaction.getProtocol();
-    changes.setPartWrapper(protocol::wrapPart);
+    protocol.beginBuild(changes);
     CompletableFuture<@Nullable Writeset> build =
         writer
             .getTracker()

@@ -288,6 +288,27 @@ class LeaseTest extends SharedReplica {
         .isEqualTo(expectsNewVersion ? replica.getVersion() : startVersion);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "CREATE INDEX ON seats (value), false",
+    "ALTER TABLE seats ALTER value TYPE bigint, false",
+    "ALTER TABLE seats ADD CHECK (value >= 0), false",
+    "ALTER TABLE seats ADD FOREIGN KEY (id) REFERENCES seats, true",
+    "TRUNCATE seats, false",
+    "DO $$ BEGIN TRUNCATE seats; PERFORM FROM seats; END $$, true"
+  })
+  void ddlAtSnapshotIsolationConflictsWithAnAwaitedWriterOnlyAfterAQuery(String ddl, boolean expectsConflict) {
+    Leased holder = begin(increment(1));
+    Writeset rows = holder.submit();
+    Leased migration = startWaiter(false, ddl);
+    holder.commit(rows);
+    migration.transaction.awaitResult();
+
+    TableAccess access = migration.submit().tables().stream().filter(each -> each.table().equals(SEATS)).findAny().orElseThrow();
+
+    assertThat(access.stableSinceVersion() < replica.getVersion()).isEqualTo(expectsConflict);
+  }
+
   @Test
   void schemaChangeTakesTheNameThatAWriterReferences() {
     Leased writer = begin(increment(1));
