@@ -1,9 +1,9 @@
 package io.lazyrep.engine.postgres.capture;
 
-import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.message.Command;
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.writeset.Notification;
 import io.lazyrep.core.writeset.TableAccess;
@@ -72,7 +72,7 @@ public final class CapturedChanges {
 
   private @Nullable LargeSubmission submission;
   private boolean keepsLocks;
- private TableSet leasedTables = TableSet.NONE;
+  private TableSet leasedTables = TableSet.NONE;
   private Function<Command.AddPart, Command> partWrapper = part -> part;
 
   /** {@code initialCatalog} is the schema before the transaction's first write. */
@@ -326,7 +326,8 @@ public final class CapturedChanges {
               "Run CREATE TABLE AS without EXPLAIN, and REASSIGN OWNED as a plain statement."));
     }
     ConflictKeyBuilder keys =
-        new ConflictKeyBuilder(catalog, events, changesSchema, snapshotVersion, statementVersions, leasedTables);
+        new ConflictKeyBuilder(
+            catalog, events, changesSchema, snapshotVersion, statementVersions, leasedTables);
     List<Step> allSteps = new ArrayList<>(steps.buildWithKeyChanges());
     allSteps.addAll(callEffects.getSequenceBounds());
     return new Draft(

@@ -1,9 +1,8 @@
 package io.lazyrep.engine.postgres.capture;
 
-import java.util.stream.Collectors;
-import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.Hashing;
 import io.lazyrep.core.lease.LockMarker;
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.scope.ScopeSet;
 import io.lazyrep.core.writeset.ReadLocks;
@@ -29,6 +28,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,7 +93,9 @@ final class ConflictKeyBuilder {
       Catalog catalog,
       List<CaptureEvent> events,
       boolean changesSchema,
-      long snapshotVersion, Map<String, Long> statementVersions, TableSet leasedTables) {
+      long snapshotVersion,
+      Map<String, Long> statementVersions,
+      TableSet leasedTables) {
     this.catalog = catalog;
     this.snapshotVersion = snapshotVersion;
     indexSettings = new IndexSettingsHistory(events);
@@ -134,11 +136,17 @@ final class ConflictKeyBuilder {
   }
 
   /**
-   * DDL sees the latest rows under its lock, so only writesets after its start conflict, and in a leased table none. A query
-   * sees the snapshot instead, so a table that one has used must be unchanged since then.
+   * DDL sees the latest rows under its lock, so only writesets after its start conflict, and in a
+   * leased table none. A query sees the snapshot instead, so a table that one has used must be
+   * unchanged since then.
    */
-  private void addTableLocks(List<CaptureEvent> events, Map<String, Long> statementVersions, TableSet leasedTables) {
-    Set<Long> writeProtectedOids = events.stream().filter(event -> event.kind() == CaptureEvent.TABLE_LOCK).map(CaptureEvent::relationOid).collect(Collectors.toSet());
+  private void addTableLocks(
+      List<CaptureEvent> events, Map<String, Long> statementVersions, TableSet leasedTables) {
+    Set<Long> writeProtectedOids =
+        events.stream()
+            .filter(event -> event.kind() == CaptureEvent.TABLE_LOCK)
+            .map(CaptureEvent::relationOid)
+            .collect(Collectors.toSet());
     Set<Long> lockedOids = new HashSet<>();
     boolean ignoresRows = onlyAddsColumns(events);
     for (CaptureEvent event : events) {
@@ -149,9 +157,14 @@ final class ConflictKeyBuilder {
         String rootName = catalog.findRootName(event.relationOid());
         if (rootName != null) {
           long version = hasStatement ? statementVersions.getOrDefault(event.getText(0), 0L) : 0;
-          boolean excludesWriters = leasedTables.contains(rootName) && writeProtectedOids.contains(event.relationOid());
- getAccess(rootName).raiseToWrite(); lockTable( findLockName(event.relationOid(), rootName),
-              (ignoresRows || excludesWriters) && version > 0 ? Long.MAX_VALUE : Math.max(version, snapshotVersion));
+          boolean excludesWriters =
+              leasedTables.contains(rootName) && writeProtectedOids.contains(event.relationOid());
+          getAccess(rootName).raiseToWrite();
+          lockTable(
+              findLockName(event.relationOid(), rootName),
+              (ignoresRows || excludesWriters) && version > 0
+                  ? Long.MAX_VALUE
+                  : Math.max(version, snapshotVersion));
         }
       }
     }

@@ -2,7 +2,6 @@ package io.lazyrep.engine.postgres.transaction;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
-import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.lease.TableSet;
@@ -215,7 +214,8 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
 
   @Override
   public void beginBuild(CapturedChanges changes) {
-    changes.setLease(home.getLeasedTables(), part -> home.wrap(part, findLockedTables(part.writeset())));
+    changes.setLease(
+        home.getLeasedTables(), part -> home.wrap(part, findLockedTables(part.writeset())));
   }
 
   @Override

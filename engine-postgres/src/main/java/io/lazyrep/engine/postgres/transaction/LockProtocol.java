@@ -1,7 +1,6 @@
 package io.lazyrep.engine.postgres.transaction;
 
 import io.lazyrep.core.SqlError;
-import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.writeset.Writeset;

@@ -297,14 +297,19 @@ class LeaseTest extends SharedReplica {
     "TRUNCATE seats, false",
     "DO $$ BEGIN TRUNCATE seats; PERFORM FROM seats; END $$, true"
   })
-  void ddlAtSnapshotIsolationConflictsWithAnAwaitedWriterOnlyAfterAQuery(String ddl, boolean expectsConflict) {
+  void ddlAtSnapshotIsolationConflictsWithAnAwaitedWriterOnlyAfterAQuery(
+      String ddl, boolean expectsConflict) {
     Leased holder = begin(increment(1));
     Writeset rows = holder.submit();
     Leased migration = startWaiter(false, ddl);
     holder.commit(rows);
     migration.transaction.awaitResult();
 
-    TableAccess access = migration.submit().tables().stream().filter(each -> each.table().equals(SEATS)).findAny().orElseThrow();
+    TableAccess access =
+        migration.submit().tables().stream()
+            .filter(each -> each.table().equals(SEATS))
+            .findAny()
+            .orElseThrow();
 
     assertThat(access.stableSinceVersion() < replica.getVersion()).isEqualTo(expectsConflict);
   }
