@@ -38,16 +38,6 @@ RETURN CASE WHEN age(row_xmin) > 0 OR lazyrep_internal.find_local_transaction_id
             (row_xmin::text::bigint - lazyrep_internal.find_local_transaction_id()) << 32 >> 32)
         ) = 'in progress', false) END;
 
--- Wrong for a frozen row. Use the function above.
-CREATE OR REPLACE FUNCTION lazyrep_internal.is_own_row(row_xmin xid) RETURNS boolean
-LANGUAGE sql STABLE
-RETURN CASE WHEN age(row_xmin) > 0 THEN false
-    WHEN current_setting('transaction_isolation') = 'repeatable read' THEN true
-    ELSE coalesce(lazyrep_internal.get_local_transaction_status(
-        lazyrep_internal.find_local_transaction_id() + (
-            (row_xmin::text::bigint - lazyrep_internal.find_local_transaction_id()) << 32 >> 32)
-        ) = 'in progress', false) END;
-
 -- DDL changes the newest catalog row of a relation. If another transaction has written that row after the
 -- snapshot, as REINDEX and GRANT do, the snapshot still shows the older row. Capture would then read two
 -- rows, or that of a dropped relation.
