@@ -37,6 +37,9 @@ public final class Certifier implements RunningNode {
   private static final String WRITESET_DIRECTORY = "writesets";
   private static final String BACKUP_DIRECTORY = "backups";
 
+  /** Enough for the Raft log between two snapshots, and for the next snapshot. */
+  private static final long RAFT_RESERVE_BYTES = 512 << 20;
+
   private final WritesetStore store;
   private final WorkerThread storeWorker = new WorkerThread("certifier-store");
   private final WorkerThread snapshotWorker = new WorkerThread("certifier-snapshot");
@@ -79,12 +82,12 @@ public final class Certifier implements RunningNode {
             .join();
     Reactor backupReactor = context.transport().createReactor("certifier-backup");
     diskMonitor = DiskMonitor.start(backupReactor, probeWorker, node.dataDirectory());
-    // A backup may use half of the reserve, because it is what lets the log be truncated.
+    // A backup may use most of the reserve, because it is what lets the log be truncated.
     BackupStore backupStore =
         new BackupStore(
             node.dataDirectory().resolve(BACKUP_DIRECTORY),
             new DiskQueue(backupWorker, backupReactor),
-            ((long) cluster.get(CertifierSettings.MIN_FREE_DISK_MB) << 20) / 2);
+            Math.min(((long) cluster.get(CertifierSettings.MIN_FREE_DISK_MB) << 20) / 2, RAFT_RESERVE_BYTES));
     backups =
         CompletableFuture.supplyAsync(
                 () ->

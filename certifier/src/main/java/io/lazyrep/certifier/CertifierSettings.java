@@ -64,7 +64,7 @@ public final class CertifierSettings {
           1024,
           0,
           "Updates are refused while fewer than a majority of certifiers have this much free disk"
-              + " space.");
+              + " space, beside the room for the next base backup.");
 
   public static final Setting<Integer> BACKUP_INTERVAL_KB =
       Setting.ofInt(

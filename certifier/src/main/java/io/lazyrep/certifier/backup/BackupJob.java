@@ -1,5 +1,7 @@
 package io.lazyrep.certifier.backup;
 
+import io.lazyrep.core.runtime.Futures;
+import io.lazyrep.core.backup.ImageCopy;
 import io.lazyrep.core.backup.ImageClient;
 import io.lazyrep.core.backup.ImageDirectory;
 import io.lazyrep.core.backup.ImageDownload;
@@ -31,6 +33,8 @@ final class BackupJob {
   private final List<String> replicaIds;
   private final Supplier<CompletableFuture<Long>> committedVersion;
   private final ImageDownload.Pace pace;
+  private final CompletableFuture<ImageManifest> copy = new CompletableFuture<>();
+  private CompletableFuture<?> spaceCheck = CompletableFuture.completedFuture(null);
 
   /** The first replicas in {@code replicaIds} that are in service are used. */
   BackupJob(
@@ -56,13 +60,7 @@ final class BackupJob {
               ImageClient source = new ImageClient(reactor, selectSource(offers));
               // The source retains its WAL while the connection is open.
               Cancellable diskCheck =
-                  reactor.scheduleRepeating(
-                      DISK_CHECK_INTERVAL,
-                      () -> {
-                        if (disk.hasTimedOut()) {
-                          source.close();
-                        }
-                      });
+                  reactor.scheduleRepeating(DISK_CHECK_INTERVAL, () -> checkDisk(source));
               return source
                   .fetchManifest(new ImageRequest.Open(true))
                   .thenCompose(manifest -> storeImage(source, manifest))
@@ -72,6 +70,18 @@ final class BackupJob {
                         source.close();
                       });
             });
+  }
+
+  /** The size of the engine's log is unknown at the start, and the Raft log shares the disk. */
+  private void checkDisk(ImageClient source) {
+    if (disk.hasTimedOut()) {
+      source.close();
+    } else if (spaceCheck.isDone()) {
+      spaceCheck = store.requireSpace(0).exceptionally(failure -> {
+        copy.completeExceptionally(failure);
+        return null;
+      });
+    }
   }
 
   private String selectSource(Map<String, ImageResponse.Offer> offers) {
@@ -84,8 +94,9 @@ final class BackupJob {
 
   /** Closes the image on {@code source} in any outcome, so that it retains no WAL. */
   private CompletableFuture<ImageManifest> storeImage(ImageClient source, ImageManifest manifest) {
-    CompletableFuture<ImageManifest> copy =
+    CompletableFuture<ImageManifest> transfer =
         store.createImage(manifest).thenCompose(image -> copyImage(source, image));
+    Futures.continueOn(reactor, transfer, () -> copy.complete(transfer.join()), copy::completeExceptionally);
     return copy.handle((copied, failure) -> new ImageRequest.Close(manifest.id()))
         .thenCompose(source::call)
         .handle((closed, failure) -> copy.join());
@@ -94,27 +105,17 @@ final class BackupJob {
   private CompletableFuture<ImageManifest> copyImage(ImageClient client, ImageDirectory image) {
     String imageId = image.getManifest().id();
     LOG.info("taking backup {} from {}", imageId, client.getNodeId());
-    return copyBlocks(client, image)
-        .thenCompose(ignored -> client.call(new ImageRequest.EndBaseCopy(imageId)))
-        .thenCompose(
-            ignored ->
+    return new ImageCopy(reactor, store.getDisk(), client, image, pace)
+        .copyImage(
+            () ->
                 needsWitness()
-                    ? ImageVerifier.verifyImage(
-                        reactor, client, imageId, replicaIds, committedVersion)
+                    ? ImageVerifier.verifyImage(reactor, client, imageId, replicaIds, committedVersion)
                     : client.call(new ImageRequest.Capture(imageId, null)).thenRun(() -> {}))
-        // Only a checked image gets a position, so a complete one on disk is always a valid backup.
-        .thenCompose(ignored -> client.fetchManifest(new ImageRequest.CompleteManifest(imageId)))
-        .thenCompose(manifest -> store.getDisk().perform(() -> image.extendManifest(manifest)))
-        .thenCompose(ignored -> copyBlocks(client, image))
-        .thenApply(ignored -> image.getManifest());
+        .thenApply(copied -> image.getManifest());
   }
 
   /** The only replica of a cluster has nothing to differ from. */
   private boolean needsWitness() {
     return replicaIds.size() > 1;
-  }
-
-  private CompletableFuture<Void> copyBlocks(ImageClient source, ImageDirectory image) {
-    return ImageDownload.copyBlocks(reactor, store.getDisk(), source, image, pace);
   }
 }

@@ -1,5 +1,6 @@
 package io.lazyrep.certifier.backup;
 
+import io.micrometer.core.instrument.Gauge;
 import io.lazyrep.certifier.CertifierSettings;
 import io.lazyrep.certifier.service.CertifierService;
 import io.lazyrep.certifier.state.StorageState;
@@ -66,13 +67,17 @@ public final class BackupManager {
   private final Counter failures;
   private final ImageDownload.Pace pace;
   private final BackupSchedule schedule;
+  private final BackupSizeEstimate sizeEstimate;
   private boolean isJobRunning;
   private boolean isReporting;
   private boolean isInspecting;
   private boolean isReportingHeap;
 
-  /** The free space above {@code certifier.min_free_disk_mb}. */
-  private long spareBytes = Long.MAX_VALUE;
+  private DiskSpace space = DiskSpace.UNLIMITED;
+  private boolean hasLastFetchFailed;
+
+  /** Whether this node needs a backup that it has failed to take, to delegate or to fetch. */
+  private volatile boolean isFailing;
 
   private long nextFetchNanoTime;
   private CompletableFuture<?> ownBackup = CompletableFuture.completedFuture(null);
@@ -111,6 +116,9 @@ public final class BackupManager {
             (long) cluster.get().get(CertifierSettings.BACKUP_RATE_MB) << 20, SYNC_INTERVAL_BYTES);
     nextFetchNanoTime = reactor.getNanoTime();
     schedule = new BackupSchedule(cluster.get(), nextFetchNanoTime);
+    sizeEstimate = new BackupSizeEstimate(reactor);
+    Gauge.builder("lazyrep.certifier.backup_failing", () -> isFailing ? 1 : 0).register(metrics);
+    Gauge.builder("lazyrep.certifier.next_backup_bytes", sizeEstimate::getSizeBytes).strongReference(true).register(metrics);
     reactor.serve(
         ImageRequest.PROTOCOL,
         () -> new ImageConnection(reactor, reactor, disk, this::handleRequest));
@@ -151,6 +159,10 @@ public final class BackupManager {
       stream.setTruncationLimit(storage.getRetainedVersion());
     }
     inspectDisk(storage);
+    boolean isDue =
+        view.isLeader() && schedule.isBackupDue(view, isBackupUrgent(storage), space.getLogRoomBytes());
+    hasLastFetchFailed &= Stream.of(backup, candidate).anyMatch(this::isMissing);
+    isFailing = hasLastFetchFailed || (isDue && schedule.hasLastAttemptFailed());
     if (isJobRunning) {
       return;
     }
@@ -167,16 +179,18 @@ public final class BackupManager {
             && schedule.isFetchDeferred(candidate, now);
     List<BackupInfo> missing =
         Stream.of(backup, isDeferred ? null : candidate)
-            .filter(info -> info != null && !store.holdsBackup(info))
+            .filter(this::isMissing)
             .toList();
     if (!missing.isEmpty() && isFetchAllowed()) {
       startFetch(missing);
-    } else if (view.isLeader()
-        && !isDeferred
-        && schedule.isBackupDue(view, isBackupUrgent(storage), now)) {
+    } else if (isDue && !isDeferred && schedule.isAttemptAllowed(now)) {
       runJob(
           delegateBackup(), succeeded -> schedule.recordResult(succeeded, reactor.getNanoTime()));
     }
+  }
+
+  private boolean isMissing(@Nullable BackupInfo backup) {
+    return backup != null && !store.holdsBackup(backup);
   }
 
   private CompletableFuture<? extends ImageResponse> handleRequest(ImageRequest request) {
@@ -218,9 +232,10 @@ public final class BackupManager {
   private void startFetch(List<BackupInfo> backups) {
     runJob(
         fetchBackup(backups),
-        succeeded ->
-            nextFetchNanoTime =
-                reactor.getNanoTime() + (succeeded ? 0 : FETCH_RETRY_DELAY.toNanos()));
+        succeeded -> {
+          hasLastFetchFailed = !succeeded;
+          nextFetchNanoTime = reactor.getNanoTime() + (succeeded ? 0 : FETCH_RETRY_DELAY.toNanos());
+        });
   }
 
   /**
@@ -228,7 +243,7 @@ public final class BackupManager {
    * lacks the space. The quorum that reported {@code backup} may have lost a disk since.
    */
   private boolean needsOlderBackup(BackupInfo backup) {
-    return !store.holdsBackup(backup) && spareBytes > backup.sizeBytes();
+    return !store.holdsBackup(backup) && space.canStore(backup.sizeBytes());
   }
 
   /** Checks the free space, and one block of the backup, so that corruption does not accumulate. */
@@ -242,24 +257,44 @@ public final class BackupManager {
     if (image != null && image.isComplete() && image.getBlockCount() > 0) {
       store.verifyBlock(image, verifiedBlocks++ % image.getBlockCount());
     }
-    long minimumBytes = (long) cluster.get().get(CertifierSettings.MIN_FREE_DISK_MB) << 20;
+    sizeEstimate.refreshSize(listNodeIds(Role.REPLICA));
     store
         .fetchUsableBytes()
         .whenComplete(
             (usableBytes, failure) -> {
-              spareBytes = failure != null ? -1 : usableBytes - minimumBytes;
-              boolean isLow = spareBytes < 0;
+              space = describeSpace(failure != null ? -1 : usableBytes, backup);
+              boolean isLow = space.isLow();
               if (isLow == storage.lowDiskNodes().contains(nodeId)) {
                 isInspecting = false;
               } else {
                 LOG.warn(
-                    "free disk space is {} {} MB",
-                    isLow ? "below" : "again above",
-                    minimumBytes >> 20);
+                    "free disk space is {}: {} MB, with a minimum of {} MB and {} MB for the next backup",
+                    isLow ? "low" : "sufficient again",
+                    space.usableBytes() >> 20,
+                    space.minimumBytes() >> 20,
+                    space.nextBackupBytes() >> 20);
                 client.submit(
                     new Command.ReportDiskSpace(nodeId, isLow), result -> isInspecting = false);
               }
             });
+  }
+
+  private DiskSpace describeSpace(long usableBytes, @Nullable BackupInfo backup) {
+    ClusterConfig config = cluster.get();
+    long backupBytes =
+        sizeEstimate.getSizeBytes() == 0 && backup != null ? backup.sizeBytes() : sizeEstimate.getSizeBytes();
+    long retainedKb = (long) config.get(CertifierSettings.LOG_RETENTION_KB) + config.get(CertifierSettings.SEGMENT_KB);
+    return new DiskSpace(
+        usableBytes,
+        (long) config.get(CertifierSettings.MIN_FREE_DISK_MB) << 20,
+        Math.max(0, backupBytes - store.estimateReplacementBytes()),
+        // The log must also make up for the growth from one backup to the next.
+        stream.getStoredBytes() - (retainedKb << 10) - backupBytes + (backup == null ? 0 : backup.sizeBytes()));
+  }
+
+  /** While updates are refused, the copy competes with no commit. */
+  private ImageDownload.Pace selectPace() {
+    return service.getView().storage().isRefusingUpdates() ? pace.withoutRateLimit() : pace;
   }
 
   /** Reports the backups that the log does not yet count, and deletes those it has passed. */
@@ -335,7 +370,7 @@ public final class BackupManager {
     List<String> replicaIds = new ArrayList<>(listNodeIds(Role.REPLICA));
     Collections.rotate(replicaIds, -replicaRotation);
     ownBackup =
-        new BackupJob(reactor, store, disk, replicaIds, this::readCommittedVersion, pace)
+        new BackupJob(reactor, store, disk, replicaIds, this::readCommittedVersion, selectPace())
             .takeBackup()
             .thenCompose(
                 manifest -> {
@@ -407,7 +442,7 @@ public final class BackupManager {
 
   private CompletableFuture<Void> copyBackup(String sourceId, ImageManifest manifest) {
     ImageDirectory partial = store.findImage(manifest.id());
-    ImageDownload.Pace fetchPace = hasCaughtUp ? pace : ImageDownload.Pace.UNLIMITED;
+    ImageDownload.Pace fetchPace = hasCaughtUp ? selectPace() : ImageDownload.Pace.UNLIMITED;
     LOG.info("fetching backup {} from {}", manifest.id(), sourceId);
     ImageClient source = new ImageClient(reactor, sourceId);
     return (partial != null

@@ -33,18 +33,34 @@ final class BackupSchedule {
     nextBackupNanoTime = nowNanos;
   }
 
-  /** If {@code isUrgent}, any growth of the log makes a backup due. */
-  boolean isBackupDue(CertifierService.View view, boolean isUrgent, long nowNanos) {
+  /**
+   * If {@code isUrgent}, any growth of the log makes a backup due. So does a growth that exceeds
+   * {@code logRoomBytes}, so that half of the log's room remains for the duration of the backup.
+   */
+  boolean isBackupDue(CertifierService.View view, boolean isUrgent, long logRoomBytes) {
     BackupInfo latest = view.storage().getLatestBackup();
     long grownBytes = view.logBytes() - (latest == null ? 0 : latest.logBytes());
+    long version = latest == null ? 0 : latest.position().version();
+    return grownBytes >= (isUrgent ? 1 : computeIntervalBytes(latest, logRoomBytes))
+        || version < view.requiredBackupVersion();
+  }
+
+  long computeIntervalBytes(@Nullable BackupInfo latest, long logRoomBytes) {
     long sizeBytes = latest == null ? 0 : latest.sizeBytes();
     long intervalBytes =
         Math.max(
             config.get(CertifierSettings.BACKUP_INTERVAL_KB) * 1024L,
             sizeBytes / 100 * config.get(CertifierSettings.BACKUP_INTERVAL_PERCENT));
-    long version = latest == null ? 0 : latest.position().version();
-    return nowNanos - nextBackupNanoTime >= 0
-        && (grownBytes >= (isUrgent ? 1 : intervalBytes) || version < view.requiredBackupVersion());
+    // Truncation deletes whole segments.
+    return Math.min(intervalBytes, Math.max(logRoomBytes, config.get(CertifierSettings.SEGMENT_KB) * 1024L));
+  }
+
+  boolean isAttemptAllowed(long nowNanos) {
+    return nowNanos - nextBackupNanoTime >= 0;
+  }
+
+  boolean hasLastAttemptFailed() {
+    return failureCount > 0;
   }
 
   /** Returns null for the leader itself, whose turn comes after each follower has failed. */

@@ -36,7 +36,7 @@ public final class BackupStore implements ImageConnection.Handler {
   private final long reservedBytes;
   private final Map<String, ImageDirectory> images = new LinkedHashMap<>();
 
-  /** Blocks. No backup is started that would leave less than {@code reservedBytes} free. */
+  /** Blocks. No backup may leave less than {@code reservedBytes} free. */
   public BackupStore(Path directory, DiskQueue disk, long reservedBytes) throws IOException {
     this.directory = Files.createDirectories(directory);
     this.disk = disk;
@@ -73,21 +73,29 @@ public final class BackupStore implements ImageConnection.Handler {
     return disk.supply(() -> Files.getFileStore(directory).getUsableSpace());
   }
 
-  CompletableFuture<ImageDirectory> createImage(ImageManifest manifest) {
+  /** Fails unless the reserve remains after {@code addedBytes} more. */
+  CompletableFuture<Void> requireSpace(long addedBytes) {
     return fetchUsableBytes()
-        .thenCompose(
+        .thenAccept(
             usableBytes -> {
-              if (usableBytes - manifest.getSizeBytes() < reservedBytes) {
+              if (usableBytes - addedBytes < reservedBytes) {
                 throw new ImageTransferException(
                     "the backup needs %d MB, and %s has %d MB free"
-                        .formatted(
-                            (manifest.getSizeBytes() + reservedBytes) >> 20,
-                            directory,
-                            usableBytes >> 20));
+                        .formatted((addedBytes + reservedBytes) >> 20, directory, usableBytes >> 20));
               }
-              return disk.supply(
-                  () -> ImageDirectory.create(resolveImage(manifest.id()), manifest));
-            })
+            });
+  }
+
+  /** Returns the size of all images but the largest complete one, which the others replace. */
+  long estimateReplacementBytes() {
+    return images.values().stream().mapToLong(ImageDirectory::estimateDurableBytes).sum()
+        - images.values().stream().filter(ImageDirectory::isComplete).mapToLong(ImageDirectory::estimateDurableBytes).max().orElse(0);
+  }
+
+  CompletableFuture<ImageDirectory> createImage(ImageManifest manifest) {
+    return requireSpace(manifest.getSizeBytes())
+        .thenCompose(
+            checked -> disk.supply(() -> ImageDirectory.create(resolveImage(manifest.id()), manifest)))
         .thenApply(
             image -> {
               images.put(manifest.id(), image);

@@ -29,6 +29,13 @@ class BackupScheduleTest {
     assertThat(schedule.chooseFollower(followerIds)).isEqualTo("first");
   }
 
+  @Test
+  void intervalShrinksWithRoomOfLogDownToOneSegment() {
+    assertThat(schedule.computeIntervalBytes(null, Long.MAX_VALUE)).isEqualTo(1 << 30);
+    assertThat(schedule.computeIntervalBytes(null, 100 << 20)).isEqualTo(100 << 20);
+    assertThat(schedule.computeIntervalBytes(null, -1)).isEqualTo(32 << 20);
+  }
+
   /** At the default rate, 320 MB take 10 s. */
   @Test
   void leaderFetchesCandidateThatNoFollowerCopiesInTwiceTheExpectedTime() {

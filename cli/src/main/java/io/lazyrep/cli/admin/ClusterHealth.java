@@ -55,6 +55,10 @@ public record ClusterHealth(List<String> outages, List<String> warnings) {
     if (!lowIds.isEmpty()) {
       warnings.add("Low on disk space: " + lowIds + ".");
     }
+    String failingIds = joinIds(certifiers, node -> node.findStorage().isBackupFailing());
+    if (!failingIds.isEmpty()) {
+      warnings.add("The last base backup has failed, so the log grows. Read the log of " + failingIds + ".");
+    }
   }
 
   private void assessErrors(Traffic.Rates rates) {

@@ -56,7 +56,7 @@ public record ClusterStatus(@Nullable Long committedVersion, List<Node> nodes) {
 
     /** Reports no problem for a node that is unreachable. */
     NodeReport.Storage findStorage() {
-      return report == null ? new NodeReport.Storage(false, false) : report.storage();
+      return report == null ? new NodeReport.Storage(false, false, false) : report.storage();
     }
 
     public static Node createUnreachable(

@@ -18,6 +18,10 @@ public record NodeReport(
   /** Asks for one report. */
   public record Request() {}
 
-  /** What a certifier's log records about its own disk, and about those of the majority. */
-  public record Storage(boolean isDiskLow, boolean isRefusingUpdates) {}
+  /**
+   * What a certifier's log records about its own disk, and about those of the majority.
+   *
+   * @param isBackupFailing whether its last attempt to get a base backup that it needs has failed
+   */
+  public record Storage(boolean isDiskLow, boolean isRefusingUpdates, boolean isBackupFailing) {}
 }

@@ -40,6 +40,9 @@ public final class LocalCluster {
   static final String HOST = "127.0.0.1";
 
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
+
+  /** PostgreSQL writes its changed buffers before it exits. As in {@code lazyrep@.service}. */
+  private static final Duration SERVER_STOP_TIMEOUT = Duration.ofMinutes(15);
   private static final Duration EARLY_EXIT_TIMEOUT = Duration.ofSeconds(10);
 
   private final Path directory;
@@ -206,7 +209,9 @@ public final class LocalCluster {
               .filter(node -> roles.contains(node.getConfig().role()))
               .flatMap(node -> node.findProcess().stream())
               .toList();
-      Processes.stop(processes, config.get(NodeSettings.DRAIN_TIMEOUT).plus(STOP_TIMEOUT));
+      boolean hasServer =
+          nodes.stream().anyMatch(node -> roles.contains(node.getConfig().role()) && node.findPostmaster().isPresent());
+      Processes.stop(processes, config.get(NodeSettings.DRAIN_TIMEOUT).plus(hasServer ? SERVER_STOP_TIMEOUT : STOP_TIMEOUT));
     }
   }
 

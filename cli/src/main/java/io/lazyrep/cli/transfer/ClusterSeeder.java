@@ -135,7 +135,7 @@ public final class ClusterSeeder {
                       .endBaseCopy()
                       .thenCompose(ended -> image.capture())
                       .thenCompose(captured -> image.listFinalFiles()));
-      ImageManifest complete = base.withFinalFiles(finalFiles, position);
+      ImageManifest complete = base.appendFiles(finalFiles, position);
       uploadBlocks(image, complete, baseBlockCount);
       return complete;
     } finally {

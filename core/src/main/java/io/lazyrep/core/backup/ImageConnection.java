@@ -73,7 +73,10 @@ public final class ImageConnection implements LinkHandler<ImageRequest.Call, Rep
         .thenAcceptAsync(
             response -> {
               pendingCalls--;
-              intervalsWithoutReply = 0;
+              // A poll for log files can succeed without the disk.
+              if (!(call.request() instanceof ImageRequest.ListLog)) {
+                intervalsWithoutReply = 0;
+              }
               link.send(new Reply(call.callId(), response));
             },
             scheduler);

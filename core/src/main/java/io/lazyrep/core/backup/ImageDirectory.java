@@ -1,5 +1,7 @@
 package io.lazyrep.core.backup;
 
+import java.util.List;
+import java.util.Arrays;
 import io.lazyrep.core.storage.CorruptFileException;
 import io.lazyrep.core.storage.RecordFiles;
 import java.io.IOException;
@@ -16,6 +18,7 @@ import java.util.Set;
 /**
  * A local copy of an image, complete or not: the tree {@code files}, the checksum of each block in
  * {@code checksums}, and the manifest with the number of durable blocks in {@code progress}. The
+ * engine's log arrives in a second such copy, {@code log}, until the manifest is complete. The
  * methods that throw IOException block, and one thread calls them.
  */
 public final class ImageDirectory {
@@ -30,6 +33,7 @@ public final class ImageDirectory {
 
   private static final String PROGRESS = "progress";
   private static final String CHECKSUMS = "checksums";
+  private static final String LOG = "log";
 
   private final Path directory;
   private final Set<Path> unsyncedPaths = new LinkedHashSet<>();
@@ -47,7 +51,8 @@ public final class ImageDirectory {
     image.unsyncedPaths.add(Files.createDirectories(image.getFilesDirectory()));
     image.unsyncedPaths.add(Files.createFile(directory.resolve(CHECKSUMS)));
     image.unsyncedPaths.add(directory.resolve(".."));
-    image.extendManifest(manifest);
+    image.createFiles(manifest.files());
+    image.saveProgress(new Progress(manifest, 0));
     return image;
   }
 
@@ -86,6 +91,13 @@ public final class ImageDirectory {
     return state.layout().getBlockCount();
   }
 
+  /** Assumes that all blocks have the same size. */
+  public long estimateDurableBytes() {
+    State current = state;
+    double share = (double) current.progress().durableBlocks() / Math.max(1, current.layout().getBlockCount());
+    return (long) (share * current.progress().manifest().getSizeBytes());
+  }
+
   public boolean isComplete() {
     State current = state;
     return current.progress().manifest().position() != null
@@ -94,7 +106,50 @@ public final class ImageDirectory {
 
   /** {@code manifest} must begin with the files that are listed already. */
   public void extendManifest(ImageManifest manifest) throws IOException {
-    for (ImageFile file : manifest.files()) {
+    createFiles(listAddedFiles(manifest));
+    saveProgress(new Progress(manifest, getDurableBlocks()));
+  }
+
+  /** Opens or creates the copy of the engine's log files. */
+  ImageDirectory openLog() throws IOException {
+    Optional<ImageDirectory> log = open(directory.resolve(LOG));
+    return log.isPresent()
+        ? log.get()
+        : create(directory.resolve(LOG), new ImageManifest(getManifest().id(), List.of(), null));
+  }
+
+  /**
+   * Like {@link #extendManifest}, but takes the leading final files from {@code log} while both list
+   * the same ones, and deletes {@code log}. All blocks of both copies must be durable.
+   */
+  void completeManifest(ImageManifest manifest, ImageDirectory log) throws IOException {
+    List<ImageFile> finalFiles = listAddedFiles(manifest);
+    List<ImageFile> logFiles = log.getManifest().files();
+    int mismatchIndex = Arrays.mismatch(finalFiles.toArray(), logFiles.toArray());
+    List<ImageFile> copiedFiles = mismatchIndex < 0 ? logFiles : logFiles.subList(0, mismatchIndex);
+    // Unlike a move, a link can be repeated after a crash.
+    for (ImageFile file : copiedFiles) {
+      Path path = resolveFile(file.path());
+      Files.deleteIfExists(path);
+      Files.createLink(path, log.resolveFile(file.path()));
+      unsyncedPaths.add(path.getParent());
+    }
+    long blockCount = new BlockLayout(copiedFiles).getBlockCount();
+    writeRange(
+        directory.resolve(CHECKSUMS),
+        getBlockCount() * Integer.BYTES,
+        readRange(log.directory.resolve(CHECKSUMS), 0, Math.toIntExact(blockCount * Integer.BYTES)));
+    createFiles(finalFiles);
+    saveProgress(new Progress(manifest, getBlockCount() + blockCount));
+    delete(log.directory);
+  }
+
+  private List<ImageFile> listAddedFiles(ImageManifest manifest) {
+    return manifest.files().subList(getManifest().files().size(), manifest.files().size());
+  }
+
+  private void createFiles(List<ImageFile> files) throws IOException {
+    for (ImageFile file : files) {
       Path path = resolveFile(file.path());
       if (!Files.exists(path)) {
         Files.createDirectories(file.isDirectory() ? path : path.resolveSibling("."));
@@ -104,7 +159,6 @@ public final class ImageDirectory {
         unsyncedPaths.add(path.getParent());
       }
     }
-    saveProgress(new Progress(manifest, getDurableBlocks()));
   }
 
   public void writeBlock(long blockIndex, ImageResponse.Block content) throws IOException {

@@ -1,5 +1,6 @@
 package io.lazyrep.core.backup;
 
+import java.util.function.LongFunction;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.storage.DiskQueue;
 import java.io.IOException;
@@ -25,6 +26,10 @@ public final class ImageDownload {
    */
   public record Pace(long bytesPerSecond, long syncIntervalBytes) {
     public static final Pace UNLIMITED = new Pace(Long.MAX_VALUE, 64 << 20);
+
+    public Pace withoutRateLimit() {
+      return new Pace(Long.MAX_VALUE, syncIntervalBytes);
+    }
   }
 
   private final Scheduler scheduler;
@@ -32,6 +37,7 @@ public final class ImageDownload {
   private final ImageClient source;
   private final ImageDirectory target;
   private final Pace pace;
+  private final LongFunction<ImageRequest> readRequests;
   private final BlockLayout layout;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private long nextBlockIndex;
@@ -47,7 +53,8 @@ public final class ImageDownload {
   private CompletableFuture<Void> lastSubmission = CompletableFuture.completedFuture(null);
 
   private ImageDownload(
-      Scheduler scheduler, DiskQueue disk, ImageClient source, ImageDirectory target, Pace pace) {
+      Scheduler scheduler, DiskQueue disk, ImageClient source, ImageDirectory target, Pace pace, LongFunction<ImageRequest> readRequests) {
+    this.readRequests = readRequests;
     this.scheduler = scheduler;
     this.disk = disk;
     this.source = source;
@@ -62,17 +69,21 @@ public final class ImageDownload {
   /** Completes once every listed block is durable. Closing {@code source} makes it fail. */
   public static CompletableFuture<Void> copyBlocks(
       Scheduler scheduler, DiskQueue disk, ImageClient source, ImageDirectory target, Pace pace) {
-    ImageDownload download = new ImageDownload(scheduler, disk, source, target, pace);
+    String imageId = target.getManifest().id();
+    return copyBlocks(scheduler, disk, source, target, pace, blockIndex -> new ImageRequest.Read(imageId, blockIndex));
+  }
+
+  /** {@code readRequests} creates the request for a block index. */
+  static CompletableFuture<Void> copyBlocks(
+      Scheduler scheduler, DiskQueue disk, ImageClient source, ImageDirectory target, Pace pace, LongFunction<ImageRequest> readRequests) {
+    ImageDownload download = new ImageDownload(scheduler, disk, source, target, pace, readRequests);
     download.requestBlocks();
     return download.result;
   }
 
   /** Returns text such as "12 of 300 MB". */
   public static String describeProgress(ImageDirectory target) {
-    long totalMegabytes = target.getManifest().getSizeBytes() >> 20;
-    long copiedMegabytes =
-        totalMegabytes * target.getDurableBlocks() / Math.max(1, target.getBlockCount());
-    return copiedMegabytes + " of " + totalMegabytes + " MB";
+    return (target.estimateDurableBytes() >> 20) + " of " + (target.getManifest().getSizeBytes() >> 20) + " MB";
   }
 
   private void requestBlocks() {
@@ -106,10 +117,9 @@ public final class ImageDownload {
             + Math.max(-MAX_CATCH_UP_NANOS, nextRequestNanoTime - now)
             + TimeUnit.SECONDS.toNanos(layout.getBlock(blockIndex).length())
                 / pace.bytesPerSecond();
-    var request = new ImageRequest.Read(target.getManifest().id(), blockIndex);
     lastSubmission =
         lastSubmission.thenAcceptBoth(
-            source.call(request, ImageResponse.Block.class),
+            source.call(readRequests.apply(blockIndex), ImageResponse.Block.class),
             (ignored, block) -> writeBlock(blockIndex, block));
     lastSubmission.exceptionally(
         failure -> {

@@ -22,9 +22,13 @@ public record ImageManifest(String id, List<ImageFile> files, @Nullable LogPosit
     return files.stream().mapToLong(ImageFile::sizeBytes).sum();
   }
 
-  /** Appends the final files, which keeps the indexes of the base files' blocks. */
-  public ImageManifest withFinalFiles(List<ImageFile> finalFiles, LogPosition finalPosition) {
+  /**
+   * Appends files, which keeps the indexes of the listed files' blocks.
+   *
+   * @param newPosition null unless {@code addedFiles} are the final files
+   */
+  public ImageManifest appendFiles(List<ImageFile> addedFiles, @Nullable LogPosition newPosition) {
     return new ImageManifest(
-        id, Stream.concat(files.stream(), finalFiles.stream()).toList(), finalPosition);
+        id, Stream.concat(files.stream(), addedFiles.stream()).toList(), newPosition);
   }
 }

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A replica's image is copied while it keeps applying, in the order {@link Open}, {@link Read}
  * of the base files, {@link EndBaseCopy}, {@link Capture}, {@link CompleteManifest}, {@link Read}
- * of the final files, and {@link Close}. Each step after the first may be repeated.
+ * of the final files, and {@link Close}. Each step after the first may be repeated. Until {@link
+ * CompleteManifest}, {@link ListLog} and {@link ReadLog} copy the engine's log beside these steps.
  */
 public sealed interface ImageRequest {
   Protocol<Call, ImageResponse.Reply> PROTOCOL =
@@ -64,4 +65,16 @@ public sealed interface ImageRequest {
    * Makes the first {@code blockCount} blocks durable. Each of their writes must have succeeded.
    */
   record Sync(String imageId, long blockCount) implements ImageRequest {}
+
+  /**
+   * Releases the first {@code durableFileCount} log files on the source. Answered with {@link
+   * ImageResponse.LogFiles}.
+   */
+  record ListLog(String imageId, int durableFileCount) implements ImageRequest {}
+
+  /** Like {@link Read}, for the blocks of the log files. */
+  record ReadLog(String imageId, long blockIndex) implements ImageRequest {}
+
+  /** Answered by a replica in service with an {@link ImageResponse.Size}. */
+  record MeasureSize() implements ImageRequest {}
 }

@@ -50,4 +50,10 @@ public sealed interface ImageResponse {
   record Done() implements ImageResponse {}
 
   record Refused(String reason) implements ImageResponse {}
+
+  /** The next complete log files after the durable ones. */
+  record LogFiles(List<ImageFile> files) implements ImageResponse {}
+
+  /** The size of the base files of an image that is opened now, or 0 if it is unknown. */
+  record Size(long sizeBytes) implements ImageResponse {}
 }

@@ -347,6 +347,11 @@ public final class PostgresEngine implements Engine {
   }
 
   @Override
+  public CompletableFuture<Long> measureImageBytes() {
+    return new DiskQueue(serverThread, context.reactor()).supply(() -> PostgresImage.measureBaseBytes(context.directory()));
+  }
+
+  @Override
   public CompletableFuture<Void> stop() {
     run.close();
     return new DiskQueue(serverThread, context.reactor()).perform(server::abort);

@@ -37,7 +37,11 @@ public final class TestPostgres implements AutoCloseable {
   private final Path socket;
 
   public TestPostgres(Path directory) throws IOException, InterruptedException {
-    server = new PostgresServer(createCluster(Map.of()), directory);
+    this(directory, Map.of());
+  }
+
+  public TestPostgres(Path directory, Map<String, String> settings) throws IOException, InterruptedException {
+    server = new PostgresServer(createCluster(settings), directory);
     socket = server.start();
   }
 

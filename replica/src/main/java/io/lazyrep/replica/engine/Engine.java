@@ -116,6 +116,11 @@ public interface Engine extends AutoCloseable {
   /** Begins a physical copy. Up to four may be open, and none outlives {@link #stop} or a start. */
   CompletableFuture<EngineImage> openImage();
 
+  /** Returns the size of the base files of an image that is opened now, or 0 if it is unknown. */
+  default CompletableFuture<Long> measureImageBytes() {
+    return CompletableFuture.completedFuture(0L);
+  }
+
   /**
    * Stops the database without saving anything, so that the agent can replace its directory with
    * the files of an {@link EngineImage}, or delete it, before the next {@link #start}. Idempotent.

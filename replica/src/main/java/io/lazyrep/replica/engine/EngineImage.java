@@ -22,7 +22,18 @@ public interface EngineImage {
   /** Fixes the applied position as that of the image, while apply waits. The last call counts. */
   CompletableFuture<Void> capture();
 
-  /** Called once. */
+  /**
+   * Returns all complete files of the engine's log since the image began, in order. The first
+   * {@code copiedFileCount} of them are not read again. May be called at any time.
+   */
+  default CompletableFuture<List<ImageFile>> listLogFiles(int copiedFileCount) {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
+  /**
+   * Called once. As far as the result begins like that of {@link #listLogFiles}, the files have the
+   * same content.
+   */
   CompletableFuture<List<ImageFile>> listFinalFiles();
 
   /** Returns exactly {@code length} bytes of a listed file. It blocks, outside the event loop. */

@@ -106,6 +106,15 @@ public final class ImageService {
     public CompletableFuture<? extends ImageResponse> handleRequest(ImageRequest request) {
       if (request instanceof ImageRequest.Read read) {
         return runStep(read.imageId(), session -> session.readBlock(read.blockIndex(), readWorker));
+      } else if (request instanceof ImageRequest.ReadLog read) {
+        return runStep(read.imageId(), session -> session.readLogBlock(read.blockIndex(), readWorker));
+      } else if (request instanceof ImageRequest.ListLog list) {
+        return runStep(list.imageId(), session -> session.listLogFiles(list.durableFileCount()));
+      } else if (request instanceof ImageRequest.MeasureSize) {
+        if (!agent.isServing()) {
+          throw new ImageTransferException("it is not in service");
+        }
+        return agent.getEngine().measureImageBytes().thenApply(ImageResponse.Size::new);
       } else if (request instanceof ImageRequest.Describe) {
         return CompletableFuture.completedFuture(
             new ImageResponse.Offer(

@@ -21,10 +21,15 @@ final class ImageSession {
 
   private static final ImageResponse DONE = new ImageResponse.Done();
 
+  /** The source releases log files only between replies. */
+  private static final int MAX_LOG_FILES_PER_REPLY = 4;
+
   private final ReplicaAgent agent;
   private final @Nullable EngineImage image;
   private ImageManifest manifest;
   private BlockLayout layout;
+  private int logFileCount;
+  private BlockLayout logLayout = new BlockLayout(List.of());
   private @Nullable CompletableFuture<Void> baseCopyEnd;
   private @Nullable CompletableFuture<ImageResponse> completion;
   private @Nullable LogPosition position;
@@ -47,8 +52,29 @@ final class ImageSession {
   }
 
   CompletableFuture<ImageResponse> readBlock(long blockIndex, Executor worker) {
+    return readBlock(layout.getBlock(blockIndex), worker);
+  }
+
+  CompletableFuture<ImageResponse> readLogBlock(long blockIndex, Executor worker) {
+    return readBlock(logLayout.getBlock(blockIndex), worker);
+  }
+
+  CompletableFuture<ImageResponse> listLogFiles(int durableFileCount) {
+    return getImage()
+        .listLogFiles(durableFileCount)
+        .thenApply(
+            files -> {
+              if (files.size() > logFileCount) {
+                logFileCount = files.size();
+                logLayout = new BlockLayout(files);
+              }
+              return new ImageResponse.LogFiles(
+                  files.stream().skip(durableFileCount).limit(MAX_LOG_FILES_PER_REPLY).toList());
+            });
+  }
+
+  private CompletableFuture<ImageResponse> readBlock(BlockLayout.Block block, Executor worker) {
     EngineImage files = getImage();
-    BlockLayout.Block block = layout.getBlock(blockIndex);
     // The result bypasses the agent's loop.
     return new DiskQueue(worker, Runnable::run)
         .supply(
@@ -109,7 +135,7 @@ final class ImageSession {
               .listFinalFiles()
               .thenApply(
                   files -> {
-                    manifest = manifest.withFinalFiles(files, captured);
+                    manifest = manifest.appendFiles(files, captured);
                     layout = new BlockLayout(manifest.files());
                     return new ImageResponse.Manifest(manifest);
                   });

@@ -1,5 +1,6 @@
 package io.lazyrep.replica.rebuild;
 
+import io.lazyrep.core.backup.ImageCopy;
 import io.lazyrep.core.backup.ImageClient;
 import io.lazyrep.core.backup.ImageDirectory;
 import io.lazyrep.core.backup.ImageDownload;
@@ -317,8 +318,9 @@ public final class Rebuilder {
       String sourceId = source.getNodeId();
       setDetail(
           cause, () -> "copied " + ImageDownload.describeProgress(image) + " from " + sourceId);
-      return copyBlocks(source, image)
-          .thenCompose(ignored -> copyFinalFiles(image))
+      return new ImageCopy(reactor, disk, source, image, ImageDownload.Pace.UNLIMITED)
+          .copyImage(
+              () -> captureImage(image.getManifest().id()).thenCompose(captured -> reportFailedReplay()))
           .thenCompose(ignored -> source.call(new ImageRequest.Close(image.getManifest().id())))
           .thenApply(
               ignored -> {
@@ -329,23 +331,8 @@ public final class Rebuilder {
               });
     }
 
-    /** Only a checked image gets a position, without which it is never complete. */
-    private CompletableFuture<Void> copyFinalFiles(ImageDirectory image) {
-      if (image.isComplete()) {
-        return CompletableFuture.completedFuture(null);
-      }
-      String imageId = image.getManifest().id();
-      return source
-          .call(new ImageRequest.EndBaseCopy(imageId))
-          .thenCompose(ignored -> captureImage(imageId))
-          .thenCompose(
-              ignored ->
-                  selector.hasReplayFailed()
-                      ? listener.reportFailedReplay()
-                      : CompletableFuture.<Void>completedFuture(null))
-          .thenCompose(ignored -> source.fetchManifest(new ImageRequest.CompleteManifest(imageId)))
-          .thenCompose(manifest -> disk.perform(() -> image.extendManifest(manifest)))
-          .thenCompose(ignored -> copyBlocks(source, image));
+    private CompletableFuture<Void> reportFailedReplay() {
+      return selector.hasReplayFailed() ? listener.reportFailedReplay() : CompletableFuture.completedFuture(null);
     }
 
     /** Closes an image that fails its comparison, so that its copy is not resumed. */
@@ -362,10 +349,6 @@ public final class Rebuilder {
                       .call(new ImageRequest.Close(imageId))
                       .thenCompose(closed -> CompletableFuture.failedFuture(failure)));
     }
-  }
-
-  private CompletableFuture<Void> copyBlocks(ImageClient source, ImageDirectory image) {
-    return ImageDownload.copyBlocks(reactor, disk, source, image, ImageDownload.Pace.UNLIMITED);
   }
 
   private void setDetail(RebuildCause cause, Supplier<String> progress) {

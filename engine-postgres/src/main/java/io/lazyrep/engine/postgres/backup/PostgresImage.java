@@ -31,72 +31,61 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The data files are read while they change, and the WAL from the start of the backup repairs
  * them during the first start. That WAL is cut off at the captured position, so recovery ends at
- * exactly the captured version, and apply waits only for one query. A {@link WalReservation}
- * retains the WAL. The checksums of the pages, the control file and the WAL are verified.
+ * exactly the captured version, and apply waits only for one query. An {@link ImageWal} provides
+ * the WAL. The checksums of the pages, the control file and the WAL are verified.
  */
 public final class PostgresImage implements EngineImage {
   private static final String DATA = PostgresServer.DATA + "/";
-  private static final String WAL = DATA + "pg_wal/";
   private static final String CONTROL_FILE = DATA + "global/pg_control";
-
-  /** The file name of a position at a segment boundary depends on the release, so add one byte. */
-  private static final String LIST_SEGMENTS =
-      """
-      SELECT pg_walfile_name('0/1'::pg_lsn + start), size, least(size, $2::bigint - start)
-      FROM (SELECT setting::bigint AS size FROM pg_settings WHERE name = 'wal_segment_size') AS s,
-        generate_series($1::bigint / size * size, $2::bigint - 1, size) AS start""";
-
-  private static final String DESCRIBE_WAL =
-      "SELECT setting, timeline_id FROM pg_config(), pg_control_checkpoint() WHERE name = 'BINDIR'";
 
   private final Path directory;
   private final DiskQueue disk;
   private final BackendConnection connection;
-  private final WalReservation reservation;
+  private final ImageWal wal;
   private final Map<String, byte[]> memoryFiles = new ConcurrentHashMap<>();
-
-  /** How much of each WAL segment precedes the captured position. */
-  private final Map<String, Long> segmentLengths = new ConcurrentHashMap<>();
 
   private List<ImageFile> baseFiles = List.of();
   private @Nullable PageVerifier pages;
-  private long startLsn;
-  private long capturedLsn;
 
   private PostgresImage(
-      Path directory, DiskQueue disk, BackendConnection connection, WalReservation reservation) {
+      Path directory, DiskQueue disk, BackendConnection connection, ImageWal wal) {
     this.directory = directory;
     this.disk = disk;
     this.connection = connection;
-    this.reservation = reservation;
+    this.wal = wal;
   }
 
   /**
-   * {@code directory} is the engine's. The image fails once its WAL exceeds {@code maxWalBytes}.
+   * {@code directory} is the engine's. The image fails once the WAL that has not been copied exceeds {@code maxWalBytes}.
    */
   public static CompletableFuture<EngineImage> open(
       Connector connector, Path directory, DiskQueue disk, long maxWalBytes) {
-    return WalReservation.reserveWal(connector, directory.resolve(WAL), maxWalBytes)
+    return ImageWal.reserveWal(connector, disk, directory, maxWalBytes)
         .thenCompose(
-            reservation ->
+            wal ->
                 connector
                     .connectAsSuperuser(Map.of("jit", "off"))
                     .whenComplete(
                         (connection, failure) -> {
                           if (failure != null) {
-                            reservation.close();
+                            wal.close();
                           }
                         })
                     .thenApply(
-                        connection -> new PostgresImage(directory, disk, connection, reservation)))
+                        connection -> new PostgresImage(directory, disk, connection, wal)))
         .thenCompose(PostgresImage::startBackup);
+  }
+
+  /** Blocks. Returns the size of the base files of an image that is opened now. */
+  public static long measureBaseBytes(Path directory) throws IOException {
+    return DataFiles.listFiles(directory, directory.resolve(DATA)).stream().mapToLong(ImageFile::sizeBytes).sum();
   }
 
   private CompletableFuture<EngineImage> startBackup() {
     return queryLsn("pg_backup_start('lazyrep', fast => true)")
         .thenCompose(
             lsn -> {
-              startLsn = lsn;
+              wal.setStartLsn(lsn);
               return PageVerifier.open(connection, this::readDataFile, lsn);
             })
         .thenCompose(
@@ -167,88 +156,42 @@ public final class PostgresImage implements EngineImage {
 
   @Override
   public CompletableFuture<Void> capture() {
-    return queryLsn("pg_current_wal_insert_lsn()").thenAccept(lsn -> capturedLsn = lsn);
+    return queryLsn("pg_current_wal_insert_lsn()").thenAccept(wal::setCapturedLsn);
   }
 
   @Override
+  public CompletableFuture<List<ImageFile>> listLogFiles(int copiedFileCount) {
+    return wal.listCompleteSegments(copiedFileCount);
+  }
+
+  /** The last segment follows other files, because it differs from the log file of its name. */
+  @Override
   public CompletableFuture<List<ImageFile>> listFinalFiles() {
-    // The switch writes everything before it to the segment files. It does nothing in an empty
-    // segment, whose file an idle server has not created, so a record must precede it.
-    return queryLsn("pg_create_restore_point('lazyrep_image')")
-        .thenCompose(
-            endLsn ->
-                connection
-                    .query("SELECT pg_switch_wal()")
-                    .thenCompose(switched -> verifyWal(endLsn)))
-        .thenCompose(ignored -> connection.query(LIST_SEGMENTS, startLsn, capturedLsn))
+    return wal.listCapturedSegments()
         .thenApply(
             segments -> {
-              List<ImageFile> files = new ArrayList<>();
-              for (Row segment : segments.rows()) {
-                files.add(new ImageFile(WAL + segment.getString(0), false, segment.getLong(1)));
-                segmentLengths.put(WAL + segment.getString(0), segment.getLong(2));
-              }
-              memoryFiles.forEach(
-                  (path, bytes) -> files.add(new ImageFile(path, false, bytes.length)));
+              List<ImageFile> files = new ArrayList<>(segments);
+              memoryFiles.forEach((path, bytes) -> files.add(new ImageFile(path, false, bytes.length)));
+              ImageWal.LastSegment last = wal.getLastSegment();
+              files.add(last.file());
+              memoryFiles.put(last.file().path(), last.prefix());
               return files;
             });
   }
 
-  /** Recovery would take a corrupt record for the end of the WAL. */
-  private CompletableFuture<Void> verifyWal(long endLsn) {
-    return connection
-        .query(DESCRIBE_WAL)
-        .thenCompose(result -> disk.supply(() -> startWalReader(result.getOnlyRow(), endLsn)))
-        .thenCompose(
-            process -> {
-              connection.getCloseFuture().thenRun(process::destroy);
-              return process.onExit();
-            })
-        .thenComposeAsync(
-            process ->
-                disk.perform(
-                    () -> {
-                      if (process.exitValue() != 0) {
-                        throw new IOException(
-                            "the WAL of the image is unreadable: "
-                                + new String(
-                                        process.getErrorStream().readAllBytes(),
-                                        StandardCharsets.UTF_8)
-                                    .strip());
-                      }
-                    }),
-            disk.loop());
-  }
-
-  private Process startWalReader(Row wal, long endLsn) throws IOException {
-    return new ProcessBuilder(
-            Path.of(wal.getString(0), "pg_waldump").toString(),
-            "--quiet",
-            "--path=" + directory.resolve(WAL),
-            "--timeline=" + wal.getInt(1),
-            "--start=" + formatLsn(startLsn),
-            "--end=" + formatLsn(endLsn))
-        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-        .start();
-  }
-
-  private static String formatLsn(long lsn) {
-    return "%X/%X".formatted(lsn >>> 32, (int) lsn);
-  }
-
+  /** Zeros follow the end of a file that is shorter than listed. */
   @Override
   public byte[] readRange(String path, long offset, int length) throws IOException {
-    reservation.requireRetained();
+    wal.requireRetained();
     byte[] content = memoryFiles.get(path);
     if (content != null) {
-      return Arrays.copyOfRange(content, (int) offset, (int) offset + length);
+      int start = (int) Math.min(offset, content.length);
+      return Arrays.copyOfRange(content, start, start + length);
     }
-    Long segmentLength = segmentLengths.get(path);
-    byte[] bytes =
-        segmentLength == null
-            ? Objects.requireNonNull(pages).readRange(path, offset, length)
-            : readSegment(
-                path, offset, (int) Math.max(0, Math.min(length, segmentLength - offset)));
+    if (path.startsWith(ImageWal.PATH_PREFIX)) {
+      return wal.readSegment(path, offset, length);
+    }
+    byte[] bytes = Objects.requireNonNull(pages).readRange(path, offset, length);
     return bytes.length == length ? bytes : Arrays.copyOf(bytes, length);
   }
 
@@ -261,15 +204,6 @@ public final class PostgresImage implements EngineImage {
     }
   }
 
-  /** Recycling renames a segment, so one that still exists after the read was intact. */
-  private byte[] readSegment(String path, long offset, int length) throws IOException {
-    byte[] bytes = readDataFile(path, offset, length);
-    if (bytes.length < length || !Files.exists(directory.resolve(path))) {
-      throw new IOException("WAL segment " + path + " was removed during the copy");
-    }
-    return bytes;
-  }
-
   private CompletableFuture<Long> queryLsn(String expression) {
     return connection
         .query("SELECT (" + expression + " - '0/0')::bigint")
@@ -278,7 +212,7 @@ public final class PostgresImage implements EngineImage {
 
   @Override
   public void close() {
-    reservation.close();
+    wal.close();
     connection.close();
   }
 }

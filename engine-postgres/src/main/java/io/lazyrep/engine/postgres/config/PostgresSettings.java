@@ -37,8 +37,8 @@ public final class PostgresSettings {
           "postgres.max_backup_wal_mb",
           1 << 20,
           64,
-          "The write-ahead log that a replica retains for a base backup or a peer's rebuild. The copy"
-              + " fails above this size, or once that log is larger than the remaining free disk space.");
+          "The write-ahead log that a replica retains while the receiver of a base backup or rebuild"
+              + " has not copied it. The copy fails above this size, or above the free disk space.");
 
   public static final Setting<Integer> MAX_CONNECTIONS =
       Setting.ofInt(

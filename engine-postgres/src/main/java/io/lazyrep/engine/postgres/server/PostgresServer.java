@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.server;
 
+import java.util.regex.Pattern;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.storage.RecordFiles;
 import io.lazyrep.engine.postgres.config.PostgresInstallation;
@@ -37,7 +38,12 @@ public final class PostgresServer implements DatabaseServer {
   private static final String INCOMPLETE_DATA = "data.incomplete";
 
   private static final long POLL_INTERVAL_MILLIS = 10;
-  private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+  /** For the exit of the backends. The checkpoint that follows it may take any time. */
+  static final long BACKEND_EXIT_TIMEOUT_SECONDS = 10;
+
+  /** The titles of the processes that the shutdown checkpoint needs, after the cluster name. */
+  private static final Pattern CHECKPOINT_PROCESS_TITLE = Pattern.compile(": (checkpointer|io worker)");
 
   /**
    * Starts a watcher that signals the postmaster when the agent names a signal or exits, so that
@@ -158,7 +164,7 @@ public final class PostgresServer implements DatabaseServer {
     unconfirmedSizes = null;
   }
 
-  /** Shuts the server down with a checkpoint, or without one if that takes too long. */
+  /** Shuts the server down with a checkpoint, or without one if a backend does not exit. */
   @Override
   public void close() {
     Process process = postmaster;
@@ -247,7 +253,11 @@ public final class PostgresServer implements DatabaseServer {
       } catch (IOException exception) {
         LOGGER.debug("the watcher of PostgreSQL has exited", exception);
       }
-      process.waitFor(signal.equals("INT") ? SHUTDOWN_TIMEOUT_SECONDS : 1, TimeUnit.SECONDS);
+      if (signal.equals("INT")) {
+        waitForShutdown(process);
+      } else {
+        process.waitFor(1, TimeUnit.SECONDS);
+      }
     }
     // Paused or busy backends outlive their postmaster, and keep a new one from starting.
     for (var remaining = findProcesses(); !remaining.isEmpty(); remaining = findProcesses()) {
@@ -255,6 +265,18 @@ public final class PostgresServer implements DatabaseServer {
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }
     postmaster = null;
+  }
+
+  private static void waitForShutdown(Process process) throws InterruptedException {
+    while (!process.waitFor(BACKEND_EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      List<String> titles =
+          process.children().map(PostgresServer::readCommandLine).filter(title -> !title.isEmpty()).toList();
+      if (!titles.stream().allMatch(CHECKPOINT_PROCESS_TITLE.asPredicate())) {
+        LOGGER.warn("killing PostgreSQL, because not all of its backends have exited");
+        return;
+      }
+      LOGGER.info("waiting for the shutdown checkpoint of PostgreSQL");
+    }
   }
 
   /** Finds the processes of this server by their title, whichever agent started them. */

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.backup;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -216,6 +217,21 @@ class PostgresImageTest {
         Long.parseLong(queryValue("SELECT file_offset::text" + location)));
 
     assertThatThrownBy(this::copyImage).hasMessageContaining("the WAL of the image is unreadable");
+  }
+
+  /** With this many, one of them is almost certainly the first entry of the directory. */
+  @Test
+  void ignoresPreallocatedWalSegments() throws IOException {
+    List<Path> segments = new ArrayList<>();
+    for (int index = 0; index < 1000; index++) {
+      Path segment = directory.resolve("data/pg_wal/00000001%08X00000000".formatted(1000 + index));
+      segments.add(Files.write(segment, new byte[PAGE_BYTES]));
+    }
+
+    assertThat(copyImage()).extracting(ImageFile::path).contains("data/backup_label");
+    for (Path segment : segments) {
+      Files.delete(segment);
+    }
   }
 
   @Test
