@@ -147,12 +147,11 @@ public final class Certifier implements RunningNode {
   }
 
   /**
-   * Makes a node that has lost data a voter again, and begins a history above {@code
-   * knownHistoryId}.
+   * Makes a node that has lost data a voter again, and begins a new history.
    */
-  public static void acceptDataLoss(ClusterConfig cluster, NodeConfig node, long knownHistoryId)
+  public static void acceptDataLoss(ClusterConfig cluster, NodeConfig node)
       throws IOException {
-    boolean isLogEmpty = RaftConsensus.acceptDataLoss(cluster, node, knownHistoryId);
+    boolean isLogEmpty = RaftConsensus.acceptDataLoss(cluster, node);
     // Files that outlived a corrupt Raft log may hold versions that the new history reuses.
     for (String name : List.of(WRITESET_DIRECTORY, BACKUP_DIRECTORY)) {
       Path directory = node.dataDirectory().resolve(name);

@@ -258,7 +258,7 @@ class CertifierClusterTest {
     for (NodeConfig node : cluster.nodes().subList(1, 3)) {
       nodes.remove(node).stop();
       RecordFiles.deleteTree(node.dataDirectory().resolve("raft"));
-      Certifier.acceptDataLoss(cluster, node, 0);
+      Certifier.acceptDataLoss(cluster, node);
     }
     committedVersion--;
     expectedHashes.remove(1);

@@ -44,31 +44,17 @@ final class FormatCommand implements Callable<Integer> {
     if (node.role() != Role.CERTIFIER) {
       throw new CommandException(node.id() + " needs no formatting; only certifiers do");
     }
-    OptionalLong lostHistoryId;
     try (ClusterClient client = new ClusterClient(cluster)) {
-      ClusterStatus status = ClusterStatus.collect(client, PROBE_TIMEOUT, any -> true);
-      refuseExistingHistory(status, node);
-      lostHistoryId =
-          acceptsDataLoss
-              ? OptionalLong.of(
-                  client.fetchHighestHistoryId(listRunningReplicaIds(status), PROBE_TIMEOUT))
-              : OptionalLong.empty();
+      refuseExistingHistory(ClusterStatus.collect(client, PROBE_TIMEOUT, any -> true), node);
     }
     if (!acceptsDataLoss && DataDirectory.hasState(node.dataDirectory())) {
       throw new CommandException("data directory " + node.dataDirectory() + " is not empty");
     }
     // Fails on any machine but the node's own.
     NodePorts.requireBindable(node);
-    Roles.formatCertifier(cluster, node, lostHistoryId);
+    Roles.formatCertifier(cluster, node, acceptsDataLoss);
     System.out.println("Formatted " + node.dataDirectory() + " for cluster " + cluster.clusterId());
     return 0;
-  }
-
-  private static List<String> listRunningReplicaIds(ClusterStatus status) {
-    return status.getNodes(Role.REPLICA).stream()
-        .filter(replica -> replica.state() != ClusterStatus.State.UNREACHABLE)
-        .map(replica -> replica.config().id())
-        .toList();
   }
 
   /** Catches the likely mistake. A history whose nodes are all unreachable cannot be detected. */

@@ -70,20 +70,19 @@ public final class RaftConsensus implements Consensus {
    * Lets a cluster that lost more disks than it tolerates continue with the longest remaining log.
    * Its next leader needs a node that has the term of {@code node}, and so leads in a new history.
    *
-   * @param knownHistoryId the highest history that running nodes report; the new one is above it
    * @return whether {@code node} holds no entry
    * @throws IllegalStateException unless the node is known to have lost data
    */
-  public static boolean acceptDataLoss(ClusterConfig cluster, NodeConfig node, long knownHistoryId)
+  public static boolean acceptDataLoss(ClusterConfig cluster, NodeConfig node)
       throws IOException {
-    return acceptDataLoss(cluster, node, knownHistoryId, Instant.now());
+    return acceptDataLoss(cluster, node, Instant.now());
   }
 
   static boolean acceptDataLoss(
-      ClusterConfig cluster, NodeConfig node, long knownHistoryId, Instant currentTime)
+      ClusterConfig cluster, NodeConfig node, Instant currentTime)
       throws IOException {
-    // The lost disks may have been the only ones that knew the previous history's id.
-    long historyId = Math.max(knownHistoryId + 1, currentTime.getEpochSecond());
+    // Only a lower bound. RestartRule makes the id unique.
+    long historyId = Math.max(1, currentTime.getEpochSecond());
     return NodeStorage.format(
         createStorageConfig(cluster, node, FileOpener.DEFAULT), Terms.getFirstTerm(historyId));
   }

@@ -136,7 +136,7 @@ final class ConsensusCluster implements AutoCloseable {
   }
 
   void acceptDataLoss(String id, Instant currentTime) throws IOException {
-    RaftConsensus.acceptDataLoss(config, config.getNode(id), 0, currentTime);
+    RaftConsensus.acceptDataLoss(config, config.getNode(id), currentTime);
   }
 
   void formatNode(String id) {

@@ -76,17 +76,6 @@ public final class ClusterClient implements AutoCloseable {
     return result;
   }
 
-  /** Returns the highest history id of those of {@code replicaIds} that respond, or 0. Blocks. */
-  public long fetchHighestHistoryId(List<String> replicaIds, Duration timeout) {
-    List<CompletableFuture<Long>> replies =
-        replicaIds.stream().map(this::requestHistoryId).toList();
-    waitForReplies(timeout, replies);
-    return replies.stream()
-        .mapToLong(reply -> Polling.takeResult(reply).orElse(0L))
-        .max()
-        .orElse(0);
-  }
-
   /** Returns the states of those of {@code replicaIds} that respond. Blocks. */
   public Map<String, ApplyState> fetchApplyStates(List<String> replicaIds, Duration timeout) {
     Map<String, CompletableFuture<ReplicaAdminResponse>> replies = new TreeMap<>();
@@ -100,19 +89,6 @@ public final class ClusterClient implements AutoCloseable {
         (id, reply) ->
             Polling.takeResult(reply).ifPresent(state -> states.put(id, (ApplyState) state)));
     return states;
-  }
-
-  /** A replica sends a heartbeat on each new connection, also while it does not serve. */
-  private CompletableFuture<Long> requestHistoryId(String replicaId) {
-    CompletableFuture<Long> historyId = new CompletableFuture<>();
-    LinkHandler<ReplicaResponse, ReplicaRequest> handler =
-        (link, message) -> {
-          if (message instanceof ReplicaResponse.Heartbeat heartbeat) {
-            historyId.complete(heartbeat.historyId());
-          }
-        };
-    runUntilDone(historyId, () -> reactor.connect(ReplicaRequest.PROTOCOL, replicaId, handler));
-    return historyId;
   }
 
   /** Returns the offers of those of {@code nodeIds} that respond. */

@@ -53,15 +53,15 @@ public final class Roles {
 
   /** Makes {@code node} a member of a new cluster. No start of a node may call it. */
   public static void formatCertifier(ClusterConfig cluster, NodeConfig node) throws IOException {
-    formatCertifier(cluster, node, OptionalLong.empty());
+    formatCertifier(cluster, node, false);
   }
 
-  /** With {@code lostHistoryId}, the node keeps the log that it has and begins a higher history. */
+  /** With {@code acceptsDataLoss}, the node keeps the log that it has and begins a new history. */
   public static void formatCertifier(
-      ClusterConfig cluster, NodeConfig node, OptionalLong lostHistoryId) throws IOException {
+      ClusterConfig cluster, NodeConfig node, boolean acceptsDataLoss) throws IOException {
     try (DataDirectory ignored = DataDirectory.open(cluster, node)) {
-      if (lostHistoryId.isPresent()) {
-        Certifier.acceptDataLoss(cluster, node, lostHistoryId.getAsLong());
+      if (acceptsDataLoss) {
+        Certifier.acceptDataLoss(cluster, node);
       } else {
         Certifier.format(cluster, node);
       }

@@ -148,7 +148,7 @@ final class Prober {
     rule.onProbe(peerId, probe);
     EntryId lastId = leaderLastId.get();
     return lastId != null
-        ? new NodeReport(true, true, lastId.term(), lastId, EntryId.ZERO)
+        ? new NodeReport(true, true, lastId.term(), lastId, EntryId.ZERO, rule.getIncarnation())
         : createFollowerReport();
   }
 
@@ -156,7 +156,7 @@ final class Prober {
     VoterState voter = storage.getVoter();
     EntryId lastId = storage.getLastId();
     return new NodeReport(
-        storage.isConfirmed(), false, voter.term(), lastId, voter.getLostId(lastId));
+        storage.isConfirmed(), false, voter.term(), lastId, voter.getLostId(lastId), rule.getIncarnation());
   }
 
   private void sendProbes(PeerRequest request, BiConsumer<String, PeerResponse> onResponse) {

@@ -106,6 +106,11 @@ public final class RestartRule {
     return damagedNodeCount > peerCount / 2;
   }
 
+  /** The value to put in each {@link NodeReport}. */
+  public long getIncarnation() {
+    return incarnation;
+  }
+
   /** The value to put in each reply to a vote or pre-vote request. */
   public long getVoteNonce() {
     return voteNonce;
@@ -146,9 +151,12 @@ public final class RestartRule {
   }
 
   /**
-   * Returns a term above every history with a reported election if {@code reports} show an accepted
-   * data loss that no leader has followed yet, and otherwise 0. The id that {@code format} has
-   * taken from the clock can be below those histories.
+   * Returns the first term of a new history if {@code reports} show an accepted data loss that no
+   * leader has followed yet, and otherwise 0.
+   *
+   * <p>The lost disks may have been the only ones that knew the elections of a history, so the id
+   * has a random tag that distinguishes it from every earlier one. All nodes compute the same id,
+   * also from the report of a node that has already stored it.
    */
   private long computeMinimumTerm(List<NodeReport> reports, EntryId longestId) {
     long lostDiskCount =
@@ -163,7 +171,9 @@ public final class RestartRule {
             .mapToLong(NodeReport::term)
             .filter(term -> Terms.getElectionCount(term) > 0)
             .reduce(longestId.term(), Math::max);
-    return Terms.getFirstTermOfNextHistory(lastElectionTerm);
+    long minimumTerm =
+        reports.stream().mapToLong(NodeReport::term).reduce(Terms.getFirstTermOfNextHistory(lastElectionTerm), Math::max);
+    return Terms.getFirstTermOfTaggedHistory(minimumTerm, reports.stream().mapToLong(NodeReport::incarnation).sum());
   }
 
   private static Floor computeMaximum(Collection<NodeReport> reports, Floor initial) {

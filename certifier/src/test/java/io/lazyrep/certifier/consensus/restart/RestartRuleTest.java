@@ -122,9 +122,9 @@ class RestartRuleTest {
   void ignoresRepliesToEarlierIncarnation() {
     RestartRule earlier = new RestartRule(2, new Random(1));
     RestartRule rule = new RestartRule(2, new Random(2));
-    NodeReport leader = new NodeReport(true, true, 3, new EntryId(3, 7), EntryId.ZERO);
-    NodeReport follower = new NodeReport(true, false, 3, new EntryId(3, 5), EntryId.ZERO);
-    NodeReport local = new NodeReport(false, false, 0, EntryId.ZERO, EntryId.ZERO);
+    NodeReport leader = new NodeReport(true, true, 3, new EntryId(3, 7), EntryId.ZERO, 0);
+    NodeReport follower = new NodeReport(true, false, 3, new EntryId(3, 5), EntryId.ZERO, 0);
+    NodeReport local = new NodeReport(false, false, 0, EntryId.ZERO, EntryId.ZERO, 0);
     rule.onProbeReply("a", earlier.createProbe(), leader);
     rule.onProbeReply("b", rule.createProbe(), follower);
     assertThat(rule.computeFloor(local)).isNull();
@@ -133,18 +133,27 @@ class RestartRuleTest {
     assertThat(rule.computeFloor(local)).isEqualTo(new Floor(3, new EntryId(3, 7)));
   }
 
+  /** An id ends with the 24 bits of the sum of the incarnations. */
   @ParameterizedTest
-  @CsvSource({"10, false, 21", "20, false, 21", "30, false, 30", "20, true, 20"})
+  @CsvSource({
+    "10, false, 21, 21",
+    "20, false, 21, 21",
+    "20, false, 20, 16777236",
+    "30, false, 30, 30",
+    "30, false, 29, 16777245",
+    "30, false, -1, 16777215",
+    "20, true, 25, 20"
+  })
   void floorLeavesSurvivorsHistoryUntilFormattedPeerIsConfirmed(
-      long formattedHistoryId, boolean isPeerConfirmed, long expectedHistoryId) {
+      long formattedHistoryId, boolean isPeerConfirmed, long incarnation, long expectedHistoryId) {
     RestartRule rule = new RestartRule(2, new Random(1));
     long survivorTerm = Terms.getFirstTerm(20) + 1;
     long formattedTerm = Terms.getFirstTerm(formattedHistoryId);
     NodeReport survivor =
-        new NodeReport(true, false, survivorTerm, new EntryId(survivorTerm, 7), EntryId.ZERO);
+        new NodeReport(true, false, survivorTerm, new EntryId(survivorTerm, 7), EntryId.ZERO, 0);
     NodeReport peer =
-        new NodeReport(isPeerConfirmed, false, formattedTerm, EntryId.ZERO, EntryId.ZERO);
-    NodeReport local = new NodeReport(false, false, formattedTerm, EntryId.ZERO, EntryId.ZERO);
+        new NodeReport(isPeerConfirmed, false, formattedTerm, EntryId.ZERO, EntryId.ZERO, 0);
+    NodeReport local = new NodeReport(false, false, formattedTerm, EntryId.ZERO, EntryId.ZERO, incarnation);
     Floor floor = null;
     for (int round = 0; round < 2; round++) {
       rule.onProbeReply("a", rule.createProbe(), survivor);

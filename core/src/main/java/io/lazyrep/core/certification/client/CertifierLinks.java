@@ -40,7 +40,7 @@ final class CertifierLinks implements AutoCloseable {
     /** There is another leader, term or connection to it. Earlier messages may be lost. */
     void onLeaderChange();
 
-    /** The next leader belongs to a higher history. The listener may close the links. */
+    /** The next leader belongs to another history. The listener may close the links. */
     void onHistoryChange();
 
     void onWritable();
@@ -105,7 +105,8 @@ final class CertifierLinks implements AutoCloseable {
       if (!(response instanceof CertifierResponse.Leadership leadership)) {
         listener.onResponse(this, response);
       } else if (leadership.term() > leaderTerm
-          || (leadership.term() == leaderTerm && leader == null)) {
+          || (leadership.term() == leaderTerm && leader == null)
+          || isSuccessorHistory(leadership.term())) {
         adoptLeader(this, leadership.term());
       } else if (leader == this && leadership.term() != leaderTerm) {
         setLeader(null);
@@ -282,6 +283,14 @@ final class CertifierLinks implements AutoCloseable {
 
   long getHistoryId() {
     return Terms.getHistoryId(leaderTerm);
+  }
+
+  /**
+   * The id of a new history can be lower if no remaining certifier knew this one. The timeout keeps
+   * the delayed announcement of an earlier history's leader from ending this one.
+   */
+  private boolean isSuccessorHistory(long term) {
+    return !hasLeaderContact && term != CertifierResponse.Leadership.NO_TERM && Terms.getHistoryId(term) != getHistoryId();
   }
 
   private void adoptLeader(Peer peer, long term) {

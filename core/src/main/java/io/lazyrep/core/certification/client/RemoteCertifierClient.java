@@ -44,7 +44,7 @@ public final class RemoteCertifierClient implements CertifierClient {
     this(reactor, cluster, 0);
   }
 
-  /** Ignores the leaders of histories below {@code historyId}. */
+  /** Starts in the history {@code historyId}, and reports a change to any other. */
   public RemoteCertifierClient(Reactor reactor, ClusterConfig cluster, long historyId) {
     this(
         reactor,
