@@ -1,5 +1,6 @@
 package io.lazyrep.cli.transfer;
 
+import io.lazyrep.replica.engine.RestoreMarker;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.cli.node.Roles;
 import io.lazyrep.core.backup.ImageDirectory;
@@ -116,6 +117,7 @@ public record BackupDirectory(Path path) {
     for (long index = 0; index < image.getBlockCount(); index++) {
       copy.writeBlock(index, image.readBlock(index));
     }
+    RestoreMarker.markBackup(copy);
     Files.move(copy.getFilesDirectory(), engineDirectory);
     Roles.reassignEngineFiles(engineDirectory, manifest.clusterId(), cluster);
   }

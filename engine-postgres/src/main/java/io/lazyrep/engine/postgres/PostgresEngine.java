@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres;
 
+import io.lazyrep.engine.postgres.backup.RestoredIndexes;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Credentials;
@@ -196,6 +197,8 @@ public final class PostgresEngine implements Engine {
               return checkTableFiles(started, connector)
                   .thenCompose(
                       checked -> CollationCheck.checkDatabase(connector, context.cluster()))
+                  .thenCompose(
+                      checked -> RestoredIndexes.rebuildIndexes(connector, new DiskQueue(serverThread, context.reactor()), context.directory()))
                   .thenCompose(
                       checked ->
                           TransactionExecutor.open(context, connector, database, failureHandler))

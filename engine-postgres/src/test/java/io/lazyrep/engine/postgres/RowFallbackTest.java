@@ -163,6 +163,28 @@ class RowFallbackTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"text", "xml"})
+  void replaysLegacyUpdateOfInputsOfComputedKey(String noteType) {
+    PAIR.commit(
+        "CREATE TABLE t (note %s, %s,".formatted(noteType, PERIOD)
+            + " \"o'duration\" interval GENERATED ALWAYS AS (age(ends_at, starts_at)) STORED PRIMARY KEY)");
+    String insertion = "INSERT INTO t (ends_at) VALUES ('2027-04-30 22:00+00'), (DEFAULT)";
+    Writeset firstWriteset = captureLegacyWriteset(insertion);
+    PAIR.commit(BERLIN, insertion);
+    List<Writeset> log =
+        List.of(
+            firstWriteset,
+            captureLegacyWriteset(
+                "UPDATE t SET starts_at = '2027-01-01', ends_at = '2027-02-01' WHERE \"o'duration\" = '1 month'"));
+    PAIR.commit("DELETE FROM t");
+
+    PAIR.apply(PAIR.first, log);
+    PAIR.apply(PAIR.second, log);
+
+    assertThat(PAIR.queryRows("SELECT ends_at::date FROM t ORDER BY 1")).containsExactly("2027-01-31", "2027-04-30");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"INSTEAD", "ALSO"})
   void refusesIdentityDrawThroughRuleOfEarlierFormat(String mode) {
     PAIR.commit(

@@ -1,5 +1,6 @@
 package io.lazyrep.replica.rebuild;
 
+import io.lazyrep.replica.engine.RestoreMarker;
 import io.lazyrep.core.backup.ImageCopy;
 import io.lazyrep.core.backup.ImageClient;
 import io.lazyrep.core.backup.ImageDirectory;
@@ -203,6 +204,9 @@ public final class Rebuilder {
    * data is then the only alternative to that of a suspect peer, so it is kept.
    */
   private void installCopy(Copy copy, RebuildCause cause) throws IOException {
+    if (!copy.isPeerCopy() && copy.image().isPresent()) {
+      RestoreMarker.markBackup(copy.image().get());
+    }
     files.installImage(
         copy.image(),
         copy.keepsOldData()

@@ -254,21 +254,21 @@ record RowStatements(
 
   private static String buildLookup(Table table, boolean isLegacy) {
     return Stream.concat(
-            Stream.of(buildKeyCondition(table, table.identity(), "k", false)),
-            isLegacy ? streamLegacyConditions(table) : Stream.empty())
-        .map(
-            condition ->
-                "(SELECT k.ctid FROM ONLY %s k WHERE %s)"
-                    .formatted(table.name().toSql(), condition))
+            Stream.of(selectRowId(table, buildKeyCondition(table, table.identity(), "k", false))),
+            isLegacy ? streamLegacyLookups(table) : Stream.empty())
         .collect(Collectors.joining(", ", "coalesce(", ", " + buildMissingRowCall(table) + ")"));
+  }
+
+  private static String selectRowId(Table table, String condition) {
+    return "(SELECT k.ctid FROM ONLY %s k WHERE %s)".formatted(table.name().toSql(), condition);
   }
 
   /**
    * A legacy image has the origin's computed key if its row was committed in place. The key's other
    * columns and the inputs of the computed ones then identify the row. If an update has changed an
-   * input, the other columns must suffice, and the statement fails if several rows have them.
+   * input and several rows have the other columns, the key is computed in every time zone.
    */
-  private static Stream<String> streamLegacyConditions(Table table) {
+  private static Stream<String> streamLegacyLookups(Table table) {
     List<Table.IdentityColumn> storedKey =
         table.identity().stream()
             .filter(column -> !table.columns().get(column.field()).isComputed())
@@ -284,13 +284,21 @@ record RowStatements(
             .toArray();
     String condition =
         storedKey.isEmpty() ? "true" : buildKeyCondition(table, storedKey, "k", false);
+    int[] keyFields = table.identity().stream().mapToInt(Table.IdentityColumn::field).toArray();
     return Stream.of(
-        "%s AND %s = %s"
+        selectRowId(
+            table,
+            "%s AND %s = %s"
+                .formatted(
+                    condition,
+                    encodeFields(table, inputFields, field -> "k." + quoteColumn(table, field)),
+                    encodeFields(table, inputFields, field -> "u.c" + field))),
+        "(SELECT min(k.ctid) FROM ONLY %s k WHERE %s HAVING count(*) = 1)".formatted(table.name().toSql(), condition),
+        "lazyrep_internal.find_row_in_any_time_zone(%s, ARRAY[%s], ROW(%s))"
             .formatted(
-                condition,
-                encodeFields(table, inputFields, field -> "k." + quoteColumn(table, field)),
-                encodeFields(table, inputFields, field -> "u.c" + field)),
-        condition);
+                SqlText.quoteLiteral(table.name().toSql()),
+                joinFields(keyFields, field -> SqlText.quoteLiteral(table.columns().get(field).name())),
+                joinFields(keyFields, field -> "u.c" + field)));
   }
 
   private static String encodeFields(

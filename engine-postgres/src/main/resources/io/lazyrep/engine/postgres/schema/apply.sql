@@ -25,6 +25,33 @@ BEGIN
     RAISE no_data_found USING MESSAGE = format('table %s lacks a row that the log changes', table_name);
 END $$;
 
+-- A log of format 1 to 3 can name a row by the generated key that its origin has computed, in a time
+-- zone that the log omits. Returns the row whose key_columns have the values of `key` in any time
+-- zone, or NULL. Fails if several rows do.
+CREATE OR REPLACE FUNCTION lazyrep_internal.find_row_in_any_time_zone(
+    table_id regclass, key_columns text[], key record) RETURNS tid
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET timezone = 'UTC' AS $$
+DECLARE
+    query text;
+    zone_name text;
+    zone_rows tid[];
+    found_rows tid[];
+BEGIN
+    SELECT format('SELECT array_agg(ctid) FROM ONLY %s WHERE textin(record_out(ROW(%s))) = textin(record_out($1))',
+        table_id, string_agg(CASE WHEN attgenerated = '' THEN quote_ident(attname)
+            ELSE format('(%s)::%s', pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod)) END, ', ' ORDER BY ordinal))
+    INTO query
+    FROM unnest(key_columns) WITH ORDINALITY AS k (name, ordinal)
+    JOIN pg_attribute ON attrelid = table_id AND attname = name
+    LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum;
+    FOR zone_name IN SELECT name FROM pg_timezone_names LOOP
+        PERFORM set_config('timezone', zone_name, true);
+        EXECUTE query INTO zone_rows USING key;
+        found_rows := found_rows || zone_rows;
+    END LOOP;
+    RETURN (SELECT DISTINCT row_id FROM unnest(found_rows) row_id);
+END $$;
+
 CREATE OR REPLACE FUNCTION lazyrep_internal.raise_generated_difference() RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
