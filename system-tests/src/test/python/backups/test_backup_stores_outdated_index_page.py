@@ -2,8 +2,8 @@
 
 Trigger: the primary key's file of one replica returns to its state before an INSERT, and is not cached. That replica is
   the source of the next base backup. Then the replicas lose their disks.
-Expected: the backup is rejected, and the restored replicas find the row by its key.
-Cause: the old page has a valid checksum, and the comparison with the second replica reads no index.
+Expected: the restored replicas find the row by its key.
+Former cause: the old page has a valid checksum, and the comparison with the second replica reads no index.
 """
 
 import pathlib
@@ -12,7 +12,6 @@ import re
 import pytest
 
 from support.backups import FREQUENT_BACKUP_SETTINGS, trigger_backup, truncate_log
-from support.known_issues import known_issue
 from support.nodes import delete_data, kill_nodes, read_log, start_nodes
 from support.replicas import flush_table
 from support.sql import execute_with_retry
@@ -20,7 +19,6 @@ from support.sql import execute_with_retry
 REPLICA_IDS = ["replica-1", "replica-2"]
 
 
-@known_issue(r"the lookup by key returned \[\]", race="the order of the sessions is not forced")
 @pytest.mark.cluster(dispatchers=1, settings=FREQUENT_BACKUP_SETTINGS)
 def test_backup_stores_outdated_index_page(cluster):
     cluster.execute("CREATE TABLE payments (id int PRIMARY KEY); INSERT INTO payments VALUES (1)")

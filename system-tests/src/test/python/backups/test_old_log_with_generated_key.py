@@ -6,8 +6,7 @@ Trigger: commit c1b740d wrote the backup, on one replica, at READ COMMITTED and 
   '2025-04-01'); COMMIT; BEGIN; UPDATE t SET note = 'used' WHERE duration = '1 month'; COMMIT; BEGIN; UPDATE t SET
   starts_at = '2025-01-01', ends_at = '2025-02-01' WHERE duration = '1 month'; COMMIT;
 Expected: `restore` succeeds.
-Actual: it fails with 21000.
-Cause: the replay computes the key in UTC, and the update's image has neither that key nor its inputs.
+Former cause: the replay computes the key in UTC, and the update's image has neither that key nor its inputs.
 """
 
 import pathlib
@@ -15,13 +14,11 @@ import subprocess
 
 import pytest
 
-from support.known_issues import known_issue
 
 BACKUP_ARCHIVE = pathlib.Path(__file__).resolve().parents[2] / "resources/backups/format-3-generated-key.tar.gz"
 LAST_VERSION = 4
 
 
-@known_issue("restore failed: lazyrep: 21000: .*")
 @pytest.mark.cluster(replicas=1, dispatchers=1)
 def test_old_log_with_generated_key(cluster):
     subprocess.run(["tar", "-xzf", BACKUP_ARCHIVE, "-C", cluster.work_directory], check=True)

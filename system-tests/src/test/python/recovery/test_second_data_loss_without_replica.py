@@ -2,20 +2,18 @@
 
 Promise: after an accepted data loss every session ends, and no transaction sees a lost commit.
 Trigger: as in test_second_data_loss_reuses_history_id.py, and no replica runs during the second `format`.
-Cause: no message tells `format` the history id of a dispatcher.
+Former cause: no message tells `format` the history id of a dispatcher.
 """
 
 import pytest
 
 from support.data_loss import accept_second_data_loss, lose_commit_of_future_history, read_owner
-from support.known_issues import known_issue
 from support.nodes import kill_nodes
 from support.waiting import wait_until
 
 DETECTION_TIMEOUT_SECONDS = 5
 
 
-@known_issue("the session of the lost history got", race="the order of the sessions is not forced")
 @pytest.mark.cluster(engine="embedded", replicas=1, certifiers=3, dispatchers=1)
 def test_second_data_loss_without_replica(cluster):
     connection = lose_commit_of_future_history(cluster)

@@ -2,14 +2,12 @@
 
 Trigger: as in test_table_file_truncated_after_crash.py, but the table has no primary key.
 Expected: the query gets 40001 or all rows, and replica-1 is rebuilt.
-Cause: after a crash, only the entries of a B-tree tell the agent which pages a table must have.
+Former cause: after a crash, only the entries of a B-tree tell the agent which pages a table must have.
 """
 
 from support.damaged_tables import check_truncated_table_file
-from support.known_issues import known_issue
 from support.nodes import kill_nodes
 
 
-@known_issue(r"replica-1 counts \d+ of 5000 rows", race="the order of the sessions is not forced")
 def test_unindexed_table_truncated_after_crash():
     check_truncated_table_file(lambda cluster: kill_nodes(cluster, "replica-1"), id_constraint="")

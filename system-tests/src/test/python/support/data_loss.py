@@ -35,11 +35,11 @@ def delete_certifier_disks(cluster):
         delete_shared_memory_record(cluster, node_id)
 
 
-def lose_commit_of_future_history(cluster):
+def lose_commit_of_future_history(cluster, clock_offset="+1d"):
     """Returns a connection that has read the lost commit. The survivor has the history's id, but none of its elections."""
     survivor_directory, copy_directory = get_data_directory(cluster, SURVIVOR_ID), f"{cluster.work_directory}/survivor"
     delete_certifier_disks(cluster)
-    accept_data_loss(cluster, {"certifier-1": "+0d", "certifier-2": "+0d", SURVIVOR_ID: "+1d"})
+    accept_data_loss(cluster, {"certifier-1": "+0d", "certifier-2": "+0d", SURVIVOR_ID: clock_offset})
     shutil.copytree(survivor_directory, copy_directory)
     cluster.run_command("cluster", "up")
 

@@ -1,5 +1,7 @@
 package io.lazyrep.engine.postgres;
 
+import io.lazyrep.core.storage.WorkerThread;
+import io.lazyrep.engine.postgres.backup.PageRecorder;
 import io.lazyrep.engine.postgres.backup.RestoredIndexes;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.Analysis;
@@ -63,6 +65,7 @@ public final class PostgresEngine implements Engine {
     private volatile @Nullable TransactionExecutor executor;
     private @Nullable Prefetcher prefetcher;
     private @Nullable PostmasterMonitor postmasterMonitor;
+    private @Nullable PageRecorder pageRecorder;
     private boolean isClosed;
 
     void close() {
@@ -72,6 +75,9 @@ public final class PostgresEngine implements Engine {
       isClosed = true;
       if (postmasterMonitor != null) {
         postmasterMonitor.close();
+      }
+      if (pageRecorder != null) {
+        pageRecorder.close();
       }
       if (prefetcher != null) {
         prefetcher.close();
@@ -97,6 +103,7 @@ public final class PostgresEngine implements Engine {
             thread.setDaemon(true);
             return thread;
           });
+  private final WorkerThread scanThread = new WorkerThread("postgres-page-scan");
   private final FailedCommitDescriber failedCommits = new FailedCommitDescriber();
   private volatile Run run = new Run();
 
@@ -188,17 +195,23 @@ public final class PostgresEngine implements Engine {
     if (reloadMonitor != null) {
       reloadMonitor.startPolling(connector);
     }
-    return ReplicatedDatabase.open(
-            connector, context.cluster(), context.metrics(), LargeContext.create(context))
+    DiskQueue disk = new DiskQueue(serverThread, context.reactor());
+    PageRecorder pageRecorder =
+        new PageRecorder(context.reactor(), connector, disk, new DiskQueue(scanThread, context.reactor()), context.directory());
+    started.pageRecorder = pageRecorder;
+    if (started.isClosed) {
+      pageRecorder.close();
+    }
+    return checkTableFiles(started, connector, disk)
+        .thenCompose(checked -> ReplicatedDatabase.open(connector, context.cluster(), context.metrics(), LargeContext.create(context)))
         .thenCompose(
             database -> {
               started.database = database;
               database.getCloseFuture().thenAccept(failureHandler);
-              return checkTableFiles(started, connector)
+              return CollationCheck.checkDatabase(connector, context.cluster())
                   .thenCompose(
-                      checked -> CollationCheck.checkDatabase(connector, context.cluster()))
-                  .thenCompose(
-                      checked -> RestoredIndexes.rebuildIndexes(connector, new DiskQueue(serverThread, context.reactor()), context.directory()))
+                      checked -> RestoredIndexes.rebuildIndexes(connector, disk, context.directory()))
+.thenCompose(rebuilt -> pageRecorder.startRecording())
                   .thenCompose(
                       checked ->
                           TransactionExecutor.open(context, connector, database, failureHandler))
@@ -226,22 +239,18 @@ public final class PostgresEngine implements Engine {
             });
   }
 
-  private CompletableFuture<Void> checkTableFiles(Run started, Connector connector) {
-    if (!(server instanceof PostgresServer ownServer)) {
+  private CompletableFuture<Void> checkTableFiles(Run started, Connector connector, DiskQueue disk) {
+    Long redoLsn = server.getUncheckedRedoLsn();
+    if (redoLsn == null) {
       return CompletableFuture.completedFuture(null);
     }
-    RelationSizes sizes = ownServer.getUnconfirmedSizes();
-    if (sizes == null) {
-      return CompletableFuture.completedFuture(null);
-    }
-    DiskQueue disk = new DiskQueue(serverThread, context.reactor());
-    return TruncationCheck.checkTables(
-            connector, disk, context.directory().resolve(PostgresServer.DATA), sizes)
-        .thenCompose(
-            checked ->
-                started.isClosed
-                    ? CompletableFuture.completedFuture(null)
-                    : disk.perform(ownServer::confirmSizes));
+    return TruncationCheck.checkTables(connector, disk, context.directory(), redoLsn)
+        .thenRun(
+            () -> {
+              if (!started.isClosed) {
+                server.confirmFiles();
+              }
+            });
   }
 
   @Override
@@ -404,6 +413,7 @@ public final class PostgresEngine implements Engine {
   public void close() {
     CompletableFuture.runAsync(() -> run.close(), context.reactor()).join();
     serverThread.shutdownNow();
+    scanThread.close();
     server.close();
   }
 

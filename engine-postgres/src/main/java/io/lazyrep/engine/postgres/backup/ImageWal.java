@@ -31,19 +31,12 @@ import org.jspecify.annotations.Nullable;
  * <p>It has its own connection, because that of the image runs long queries.
  */
 final class ImageWal {
-  /** Precedes the name of a segment in its path in the image. */
-  static final String PATH_PREFIX = PostgresServer.DATA + "/pg_wal/";
-
   private static final long POLL_INTERVAL_MS = 100;
 
   private static final String SLOT_NAME = "concat('lazyrep_image_', pg_backend_pid())::name";
 
   private static final String CREATE_SLOT =
-      """
-      SELECT (lsn - '0/0')::int8, setting, left(pg_walfile_name(lsn), 8),
-        pg_size_bytes(current_setting('wal_segment_size'))
-      FROM pg_create_physical_replication_slot(%s, true, true), pg_config() WHERE name = 'BINDIR'"""
-          .formatted(SLOT_NAME);
+      "SELECT (lsn - '0/0')::int8 FROM pg_create_physical_replication_slot(%s, true, true)".formatted(SLOT_NAME);
 
   /** The server keeps max_wal_size also without a slot. */
   private static final String MEASURE_WAL =
@@ -79,13 +72,13 @@ final class ImageWal {
   private volatile @Nullable Throwable releaseCause;
 
   private ImageWal(
-      BackendConnection connection, ScheduledExecutorService eventLoop, DiskQueue disk, Path directory, long maxBytes, Row slot) {
+      BackendConnection connection, ScheduledExecutorService eventLoop, DiskQueue disk, WalFiles files, long maxBytes, long slotLsn) {
     this.connection = connection;
     this.eventLoop = eventLoop;
     this.disk = disk;
     this.maxBytes = maxBytes;
-    retainedLsn = slot.getLong(0);
-    files = new WalFiles(Path.of(slot.getString(1)), directory.resolve(PATH_PREFIX), Integer.parseUnsignedInt(slot.getString(2), 16), slot.getLong(3));
+    this.files = files;
+    retainedLsn = slotLsn;
     connection.getCloseFuture().thenRun(this::destroyReader);
     pollSize();
   }
@@ -101,7 +94,7 @@ final class ImageWal {
             connection ->
                 connection
                     .query(CREATE_SLOT)
-                    .thenApply(slot -> new ImageWal(connection, connector.getEventLoop(), disk, directory, maxBytes, slot.getOnlyRow()))
+                    .thenCombine(WalFiles.describeFiles(connection, directory), (slot, files) -> new ImageWal(connection, connector.getEventLoop(), disk, files, maxBytes, slot.getOnlyRow().getLong(0)))
                     .whenComplete(
                         (wal, failure) -> {
                           if (failure != null) {
@@ -194,13 +187,13 @@ final class ImageWal {
         .thenApply(result -> result.getOnlyRow().getLong(0))
         .thenCompose(
             endLsn ->
-                disk.supply(() -> files.startReader(startLsn, endLsn))
+                disk.supply(() -> files.startReader(startLsn, endLsn, List.of("--quiet")))
                     .thenCompose(
                         process -> {
                           reader = process;
                           return process.onExit();
                         })
-                    .thenComposeAsync(process -> disk.perform(() -> WalFiles.requireSuccess(process)), disk.loop())
+                    .thenComposeAsync(process -> disk.perform(() -> WalFiles.requireSuccess(process, "the WAL of the image")), disk.loop())
                     .thenRun(() -> addVerifiedSegments(endLsn)));
   }
 
@@ -212,12 +205,12 @@ final class ImageWal {
   }
 
   private ImageFile describeSegment(long segmentIndex) {
-    return new ImageFile(PATH_PREFIX + files.formatName(segmentIndex), false, files.segmentBytes());
+    return new ImageFile(WalFiles.PATH_PREFIX + files.formatName(segmentIndex), false, files.segmentBytes());
   }
 
   /** Blocks. Recycling renames a segment, so one that still exists after the read was intact. */
   byte[] readSegment(String path, long offset, int length) throws IOException {
-    Path file = files.directory().resolve(path.substring(PATH_PREFIX.length()));
+    Path file = files.directory().resolve(path.substring(WalFiles.PATH_PREFIX.length()));
     try (FileChannel channel = FileChannel.open(file)) {
       byte[] bytes = RecordFiles.readRange(channel, offset, length);
       if (bytes.length < length || !Files.exists(file)) {

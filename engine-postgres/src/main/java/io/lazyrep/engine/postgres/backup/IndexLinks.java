@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 
 /**
  * Reads the numbers of the pages that one page of an index refers to, for the access methods that
- * amcheck does not cover, and those of the table pages for a B-tree. PostgreSQL initializes a page
+ * amcheck does not cover. PostgreSQL initializes a page
  * before it stores such a link. The layouts are part of its on-disk format, which is the same in
  * versions 15 to 18.
  */
@@ -15,12 +15,6 @@ final class IndexLinks {
   private static final int HEADER_BYTES = 24;
   private static final int ITEM_POINTER_BYTES = 6;
   private static final int INVALID_BLOCK = -1;
-
-  private static final int BTREE_LEAF = 1;
-  private static final int BTREE_DELETED = 4;
-  private static final int BTREE_ALTERNATIVE_TID = 0x2000;
-  private static final int BTREE_POSTING_LIST = 0x2000;
-  private static final int BTREE_POSTING_COUNT_MASK = 0x0fff;
 
   private static final int GIST_LEAF = 1;
   private static final int GIST_DELETED = 2;
@@ -71,37 +65,6 @@ final class IndexLinks {
       case "brin" -> links.readBrinPage();
       case "hash" -> links.readHashMetapage();
       default -> {}
-    }
-  }
-
-  /** Returns the table page of each entry in {@code content}, which is a page of a B-tree. */
-  static int[] listTablePages(byte[] content) {
-    IntStream.Builder pageNumbers = IntStream.builder();
-    try {
-      new IndexLinks(content, pageNumbers).readBtreePage();
-    } catch (IndexOutOfBoundsException invalidOffset) {
-      // The page is corrupt, or the server was writing it.
-      return new int[0];
-    }
-    return pageNumbers.build().toArray();
-  }
-
-  private void readBtreePage() {
-    if ((getUnsignedShort(specialOffset + 12) & (BTREE_LEAF | BTREE_DELETED)) == BTREE_LEAF) {
-      forEachItem(this::readBtreeLeafTuple);
-    }
-  }
-
-  /** A tuple with an alternative TID is a posting list, or the high key, which refers to no row. */
-  private void readBtreeLeafTuple(int offset) {
-    int tidFlags = getUnsignedShort(offset + 4);
-    if ((getUnsignedShort(offset + ITEM_POINTER_BYTES) & BTREE_ALTERNATIVE_TID) == 0) {
-      addBlockId(offset);
-    } else if ((tidFlags & BTREE_POSTING_LIST) != 0) {
-      int listOffset = offset + getUnsignedShort(offset + Short.BYTES);
-      for (int index = 0; index < (tidFlags & BTREE_POSTING_COUNT_MASK); index++) {
-        addBlockId(listOffset + index * ITEM_POINTER_BYTES);
-      }
     }
   }
 

@@ -346,7 +346,7 @@ final class PageVerifier {
             });
   }
 
-  private static long parseLsn(byte[] pageHeader) {
+  static long parseLsn(byte[] pageHeader) {
     ByteBuffer halves = ByteBuffer.wrap(pageHeader).order(ByteOrder.nativeOrder());
     return ((long) halves.getInt() << Integer.SIZE) | Integer.toUnsignedLong(halves.getInt());
   }

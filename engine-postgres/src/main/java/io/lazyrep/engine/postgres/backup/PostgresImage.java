@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.backup;
 
+import io.lazyrep.engine.postgres.server.ControlFile;
 import io.lazyrep.core.backup.ImageFile;
 import io.lazyrep.core.storage.DiskQueue;
 import io.lazyrep.core.storage.RecordFiles;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PostgresImage implements EngineImage {
   private static final String DATA = PostgresServer.DATA + "/";
-  private static final String CONTROL_FILE = DATA + "global/pg_control";
+  private static final String CONTROL_FILE = DATA + ControlFile.PATH;
 
   private final Path directory;
   private final DiskQueue disk;
@@ -118,7 +119,7 @@ public final class PostgresImage implements EngineImage {
         .checkCachedPages(disk)
         .thenCompose(checked -> verifier.checkZeroPages(disk))
         .thenCompose(
-            checked -> disk.perform(() -> memoryFiles.put(CONTROL_FILE, readControlFile())))
+            checked -> disk.perform(() -> memoryFiles.put(CONTROL_FILE, ControlFile.readContent(directory.resolve(DATA)))))
         .thenCompose(
             ignored ->
                 connection.query("SELECT labelfile FROM pg_backup_stop(wait_for_archive => false)"))
@@ -127,31 +128,6 @@ public final class PostgresImage implements EngineImage {
                 memoryFiles.put(
                     DATA + "backup_label",
                     result.getOnlyRow().getString(0).getBytes(StandardCharsets.UTF_8)));
-  }
-
-  /** A read can overlap the server's write of this file, which no WAL record repairs. */
-  private byte[] readControlFile() throws IOException {
-    byte[] previous;
-    byte[] current = {};
-    do {
-      previous = current;
-      current = Files.readAllBytes(directory.resolve(CONTROL_FILE));
-    } while (!Arrays.equals(previous, current));
-    if (!hasControlChecksum(current)) {
-      throw new IOException(CONTROL_FILE + " fails its checksum");
-    }
-    return current;
-  }
-
-  /** The fields, whose size depends on the release, are followed by their CRC-32C. */
-  private static boolean hasControlChecksum(byte[] content) {
-    ByteBuffer words = ByteBuffer.wrap(content).order(ByteOrder.nativeOrder());
-    return IntStream.range(1, content.length / Integer.BYTES)
-        .map(index -> index * Integer.BYTES)
-        .anyMatch(
-            offset ->
-                words.getInt(offset)
-                    == RecordFiles.computeChecksum(ByteBuffer.wrap(content, 0, offset)));
   }
 
   @Override
@@ -188,7 +164,7 @@ public final class PostgresImage implements EngineImage {
       int start = (int) Math.min(offset, content.length);
       return Arrays.copyOfRange(content, start, start + length);
     }
-    if (path.startsWith(ImageWal.PATH_PREFIX)) {
+    if (path.startsWith(WalFiles.PATH_PREFIX)) {
       return wal.readSegment(path, offset, length);
     }
     byte[] bytes = Objects.requireNonNull(pages).readRange(path, offset, length);

@@ -124,8 +124,6 @@ public final class RestoredIndexes {
   }
 
   private <T> CompletableFuture<T> useConnection(Function<BackendConnection, CompletableFuture<T>> action) {
-    return connector
-        .connectAsSuperuser(SessionSettings.createAgentSettings())
-        .thenCompose(connection -> action.apply(connection).whenComplete((result, failure) -> connection.close()));
+    return connector.useSuperuserConnection(SessionSettings.createAgentSettings(), action);
   }
 }

@@ -1,202 +1,190 @@
 package io.lazyrep.engine.postgres.backup;
 
-import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.storage.DiskQueue;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.connection.Row;
 import io.lazyrep.engine.postgres.schema.SessionSettings;
-import io.lazyrep.engine.postgres.server.RelationSizes;
-import java.io.BufferedInputStream;
+import io.lazyrep.engine.postgres.server.PostgresServer;
+import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HexFormat;
-import java.util.Optional;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Finds a truncated table file after a crash, when no record of {@link RelationSizes} applies.
- * VACUUM removes a page's index entries before it truncates the page, so no entry of a valid B-tree
- * refers to a missing page, or to a page of zeros with which recovery has extended the file again.
+ * Finds a table file that was truncated while the server was down. PostgreSQL takes a table's page
+ * count from its file size, and recovery fills a gap with zeros, so queries would only miss rows.
  *
- * <p>The files only yield suspects, because autovacuum already runs. The server's buffers decide.
+ * <p>The last {@link PageInventory} says which pages must exist. The WAL adds those that a later
+ * checkpoint has written, and removes those that VACUUM has truncated.
  */
 public final class TruncationCheck {
-  private static final int READ_BUFFER_BYTES = 1 << 17;
+  private static final Logger LOG = LoggerFactory.getLogger(TruncationCheck.class);
 
-  /** Selects the smallest B-tree of each table, and a partial one only if there is no other. */
   private static final String LIST_TABLES =
       """
-      SELECT DISTINCT ON (indrelid) indrelid::regclass::text, pg_relation_filepath(indrelid),
-        indexrelid::regclass::text, pg_relation_filepath(indexrelid),
-        current_setting('block_size')::int8, pg_size_bytes(current_setting('segment_size'))
-      FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_am a ON a.oid = relam
-      WHERE amname = 'btree' AND relkind = 'i' AND relpersistence = 'p' AND indisvalid AND indisready
-        AND indrelid >= '16384' AND NOT lazyrep_internal.is_pending_index(indexrelid)
-      ORDER BY indrelid, indpred IS NOT NULL, pg_relation_size(indexrelid)""";
+      SELECT pg_relation_filepath(oid), oid::regclass::text,
+        current_setting('block_size')::int4, pg_size_bytes(current_setting('segment_size'))
+      FROM pg_class WHERE relkind IN ('r', 'm', 't') AND relpersistence = 'p' AND NOT relisshared""";
 
-  private static final String READ_SUSPECT =
-      """
-      SELECT encode(lazyrep_internal.read_page($3::text, $4::int8), 'hex')
-      FROM CAST(current_setting('block_size') AS int8) page_bytes
-      WHERE CASE WHEN $2::int8 < pg_relation_size($1::text::regclass) / page_bytes
-        THEN length(btrim(lazyrep_internal.read_page($1::text, $2::int8), decode('00', 'hex'))) = 0 ELSE true END""";
+  /** The server flushes the record of a truncation before it shortens the file. */
+  private static final String READ_FLUSH_LSN = "SELECT (pg_current_wal_flush_lsn() - '0/0')::int8";
 
-  /** The paths are those of the first segments, relative to the data directory. */
-  private record IndexedTable(
-      String name,
-      String path,
-      String indexName,
-      String indexPath,
-      int pageBytes,
-      long segmentBytes) {}
+  private static final List<String> TRUNCATION_RECORDS = List.of("--rmgr=Storage");
 
-  /** An index page whose copy on disk refers to a table page that the disk lacks. */
-  private record Suspect(long indexPageNumber, int tablePageNumber) {}
+  /** A rewrite logs its pages as full-page images. */
+  private static final List<String> PAGE_RECORDS = List.of("--rmgr=Storage", "--rmgr=Heap", "--rmgr=Heap2", "--rmgr=XLOG");
 
-  private final BackendConnection connection;
-  private final DiskQueue disk;
+  /** {@code pg_waldump} names any other fork than the main one. */
+  private static final Pattern PAGE_REFERENCE = Pattern.compile("blkref #\\d+: rel \\d+/(\\d+/\\d+) blk (\\d+)");
+
+  /** The lowest flag stands for the main fork. */
+  private static final Pattern TRUNCATION = Pattern.compile("desc: TRUNCATE base/(\\d+/\\d+) to (\\d+) blocks flags [1357]");
+
+  /** {@code pages} are expected until {@link #keepMissingPages}, and missing after it. */
+  private record TableFiles(String name, int pageBytes, int segmentPageCount, BitSet pages) {}
+
+  private final Path directory;
   private final Path data;
-  private final RelationSizes sizesBeforeRecovery;
-  private volatile boolean isClosed;
+  private final WalFiles wal;
+  private final long inventoryLsn;
+  private final long redoLsn;
 
-  private TruncationCheck(
-      BackendConnection connection, DiskQueue disk, Path data, RelationSizes sizesBeforeRecovery) {
-    this.connection = connection;
-    this.disk = disk;
-    this.data = data;
-    this.sizesBeforeRecovery = sizesBeforeRecovery;
+  /** By the path of the first segment, relative to the data directory. */
+  private final Map<String, TableFiles> tables = new HashMap<>();
+
+  private TruncationCheck(Path directory, WalFiles wal, PageInventory inventory, long redoLsn, List<Row> tableRows) {
+    this.directory = directory;
+    data = directory.resolve(PostgresServer.DATA);
+    this.wal = wal;
+    inventoryLsn = inventory.redoLsn();
+    this.redoLsn = redoLsn;
+    for (Row row : tableRows) {
+      tables.put(
+          row.getString(0),
+          new TableFiles(row.getString(1), row.getInt(2), Math.toIntExact(row.getLong(3) / row.getInt(2)), new BitSet()));
+    }
   }
 
-  /** Fails with an {@link IOException} if a table lacks a page. No session may write meanwhile. */
-  public static CompletableFuture<Void> checkTables(
-      Connector connector, DiskQueue disk, Path data, RelationSizes sizesBeforeRecovery) {
-    return connector
-        .connectAsSuperuser(SessionSettings.createAgentSettings())
+  /**
+   * Fails with an {@link IOException} if a table lacks a page. No session may write meanwhile.
+   *
+   * @param directory the engine's
+   * @param redoLsn the files had all changes before this position when the server started
+   */
+  public static CompletableFuture<Void> checkTables(Connector connector, DiskQueue disk, Path directory, long redoLsn) {
+    return disk.supply(() -> PageInventory.readFile(directory))
         .thenCompose(
-            connection ->
-                new TruncationCheck(connection, disk, data, sizesBeforeRecovery)
-                    .checkEachTable()
-                    .whenComplete((done, failure) -> connection.close()));
+            inventory ->
+                inventory.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : connector.useSuperuserConnection(
+                        SessionSettings.createAgentSettings(),
+                        connection ->
+                            WalFiles.describeFiles(connection, directory)
+                                .thenCombine(
+                                    connection.query(LIST_TABLES),
+                                    (wal, tables) -> new TruncationCheck(directory, wal, inventory.get(), redoLsn, tables.rows()))
+                                .thenCompose(check -> check.runCheck(connection, disk, inventory.get()))));
   }
 
-  private CompletableFuture<Void> checkEachTable() {
-    connection.getCloseFuture().thenRun(() -> isClosed = true);
-    return connection
-        .query(LIST_TABLES)
-        .thenCompose(tables -> Futures.forEachInOrder(tables.rows(), this::checkTable));
+  private CompletableFuture<Void> runCheck(BackendConnection connection, DiskQueue disk, PageInventory inventory) {
+    return disk.perform(() -> findMissingPages(inventory))
+        // Autovacuum already runs, so the end of the WAL is read after the files.
+        .thenCompose(found -> connection.query(READ_FLUSH_LSN))
+        .thenCompose(end -> disk.perform(() -> requireTruncations(end.getOnlyRow().getLong(0))));
   }
 
-  private CompletableFuture<Void> checkTable(Row row) {
-    IndexedTable table =
-        new IndexedTable(
-            row.getString(0),
-            row.getString(1),
-            row.getString(2),
-            row.getString(3),
-            row.getInt(4),
-            row.getLong(5));
-    return disk.supply(() -> findSuspect(table))
-        .thenCompose(
-            suspect ->
-                suspect.isPresent()
-                    ? checkSuspect(table, suspect.get())
-                    : CompletableFuture.completedFuture(null));
+  private void findMissingPages(PageInventory inventory) throws IOException {
+    if (inventoryLsn > redoLsn || !wal.hasSegment(inventoryLsn)) {
+      LOG.warn("the table files in {} are not checked, because the directory or its WAL was replaced", data);
+      PageInventory.deleteFile(directory);
+      return;
+    }
+    inventory.pagesByPath().forEach(this::addSegmentPages);
+    applyWal(inventoryLsn, redoLsn, PAGE_RECORDS);
+    for (Map.Entry<String, TableFiles> table : tables.entrySet()) {
+      keepMissingPages(table.getKey(), table.getValue());
+    }
+    tables.values().removeIf(table -> table.pages.isEmpty());
   }
 
-  private Optional<Suspect> findSuspect(IndexedTable table) throws IOException {
-    long retainedPageCount = countRetainedPages(table);
-    BitSet recoveredPages = new BitSet();
-    byte[] page = new byte[table.pageBytes];
-    long indexPageNumber = 0;
-    for (int segment = 0; ; segment++) {
-      Path file = data.resolve(formatSegmentPath(table.indexPath, segment));
-      if (!Files.exists(file)) {
-        return Optional.empty();
-      }
-      try (InputStream input =
-          new BufferedInputStream(Files.newInputStream(file), READ_BUFFER_BYTES)) {
-        while (input.readNBytes(page, 0, page.length) == page.length) {
-          if (isClosed) {
-            throw new IOException("the engine has stopped during the check of " + table.name);
-          }
-          for (int tablePageNumber : IndexLinks.listTablePages(page)) {
-            if (tablePageNumber >= retainedPageCount && !recoveredPages.get(tablePageNumber)) {
-              if (!hasPage(table, tablePageNumber)) {
-                return Optional.of(new Suspect(indexPageNumber, tablePageNumber));
-              }
-              recoveredPages.set(tablePageNumber);
-            }
-          }
-          indexPageNumber++;
+  private void addSegmentPages(String segmentPath, byte[] pages) {
+    String[] parts = segmentPath.split("\\.", 2);
+    TableFiles table = tables.get(parts[0]);
+    if (table != null) {
+      int firstPage = parts.length == 1 ? 0 : Math.multiplyExact(Integer.parseInt(parts[1]), table.segmentPageCount);
+      BitSet.valueOf(pages).stream().forEach(index -> table.pages.set(firstPage + index));
+    }
+  }
+
+  private void keepMissingPages(String path, TableFiles table) throws IOException {
+    for (int firstPage = 0; firstPage < table.pages.length(); firstPage += table.segmentPageCount) {
+      int segmentIndex = firstPage / table.segmentPageCount;
+      Path file = data.resolve(segmentIndex == 0 ? path : path + "." + segmentIndex);
+      int endPage = firstPage + table.segmentPageCount;
+      try (SegmentPages segment = SegmentPages.open(file, table.pageBytes)) {
+        BitSet missingPages = segment.findMissingPages(table.pages.get(firstPage, endPage), inventoryLsn);
+        table.pages.clear(firstPage, endPage);
+        for (int index : missingPages.stream().toArray()) {
+          table.pages.set(firstPage + index);
         }
       }
     }
   }
 
-  /** Counts the pages before recovery, up to the end of the first incomplete segment. */
-  private long countRetainedPages(IndexedTable table) {
-    for (int segment = 0; ; segment++) {
-      long sizeBytes =
-          sizesBeforeRecovery
-              .sizesByPath()
-              .getOrDefault(formatSegmentPath(table.path, segment), 0L);
-      if (sizeBytes < table.segmentBytes) {
-        return (segment * table.segmentBytes + sizeBytes) / table.pageBytes;
+  /** Throws unless the WAL up to {@code endLsn} has removed every missing page. */
+  private void requireTruncations(long endLsn) throws IOException {
+    if (tables.values().stream().allMatch(table -> table.pages.isEmpty())) {
+      return;
+    }
+    applyWal(redoLsn, endLsn, TRUNCATION_RECORDS);
+    for (Map.Entry<String, TableFiles> entry : new TreeMap<>(tables).entrySet()) {
+      TableFiles table = entry.getValue();
+      if (!table.pages.isEmpty()) {
+        throw new IOException(
+            "%s of table %s lacks page %d, which an earlier checkpoint has written"
+                .formatted(data.resolve(entry.getKey()), table.name, table.pages.nextSetBit(0)));
       }
     }
   }
 
-  private boolean hasPage(IndexedTable table, long pageNumber) throws IOException {
-    long offset = pageNumber * table.pageBytes;
-    Path file = data.resolve(formatSegmentPath(table.path, offset / table.segmentBytes));
-    byte[] page = new byte[table.pageBytes];
-    try (FileChannel channel = FileChannel.open(file)) {
-      // PostgreSQL ignores a partial page.
-      if (channel.read(ByteBuffer.wrap(page), offset % table.segmentBytes) < page.length) {
-        return false;
-      }
-    } catch (NoSuchFileException missingSegment) {
-      return false;
+  private void applyWal(long startLsn, long endLsn, List<String> options) throws IOException {
+    if (startLsn >= endLsn) {
+      return;
     }
-    return !Arrays.equals(page, new byte[table.pageBytes]);
+    Process reader = wal.startReader(startLsn, endLsn, options);
+    try (BufferedReader records = reader.inputReader(StandardCharsets.ISO_8859_1)) {
+      for (String line = records.readLine(); line != null; line = records.readLine()) {
+        applyRecord(line);
+      }
+    }
+    WalFiles.requireSuccess(reader.onExit().join(), "the WAL after the page inventory");
   }
 
-  private CompletableFuture<Void> checkSuspect(IndexedTable table, Suspect suspect) {
-    return connection
-        .query(
-            READ_SUSPECT,
-            table.name,
-            (long) suspect.tablePageNumber,
-            table.indexName,
-            suspect.indexPageNumber)
-        .thenAccept(
-            result -> {
-              if (result.rows().stream()
-                  .map(row -> IndexLinks.listTablePages(HexFormat.of().parseHex(row.getString(0))))
-                  .flatMapToInt(Arrays::stream)
-                  .anyMatch(pageNumber -> pageNumber == suspect.tablePageNumber)) {
-                throw new CompletionException(
-                    new IOException(
-                        "%s of table %s lacks page %d, to which index %s refers"
-                            .formatted(
-                                data.resolve(table.path),
-                                table.name,
-                                suspect.tablePageNumber,
-                                table.indexName)));
-              }
-            });
-  }
-
-  private static String formatSegmentPath(String path, long segment) {
-    return segment == 0 ? path : path + "." + segment;
+  private void applyRecord(String line) {
+    boolean isTruncation = line.startsWith("rmgr: Storage");
+    Matcher reference = (isTruncation ? TRUNCATION : PAGE_REFERENCE).matcher(line);
+    while (reference.find()) {
+      TableFiles table = tables.get("base/" + reference.group(1));
+      if (table != null) {
+        int pageNumber = Integer.parseInt(reference.group(2));
+        if (isTruncation) {
+          table.pages.clear(pageNumber, Integer.MAX_VALUE);
+        } else {
+          table.pages.set(pageNumber);
+        }
+      }
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.connection;
 
+import java.util.function.Function;
 import io.lazyrep.pgwire.WireFormat;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -96,6 +97,13 @@ public final class Connector {
       serverDefaults = fetchServerDefaults();
     }
     return serverDefaults.thenCompose(defaults -> connectWithDefaults(defaults, settings));
+  }
+
+  /** Closes the connection of {@link #connectAsSuperuser} once {@code action} has completed. */
+  public <T> CompletableFuture<T> useSuperuserConnection(
+      Map<String, String> settings, Function<BackendConnection, CompletableFuture<T>> action) {
+    return connectAsSuperuser(settings)
+        .thenCompose(connection -> action.apply(connection).whenComplete((result, failure) -> connection.close()));
   }
 
   private CompletableFuture<Map<String, String>> fetchServerDefaults() {

@@ -41,6 +41,7 @@ public final class AttachedServer implements DatabaseServer {
   private final Path directory;
   private final Path data;
   private volatile @Nullable Long processId;
+  private volatile long redoLsn;
 
   public AttachedServer(ClusterConfig cluster, Path directory) {
     this.cluster = cluster;
@@ -73,6 +74,7 @@ public final class AttachedServer implements DatabaseServer {
     }
     checkSettings(server);
     endEarlierSessions(server);
+    redoLsn = ControlFile.readRedoLsn(data);
     processId = server.processId();
     return server.getSocket();
   }
@@ -112,6 +114,12 @@ public final class AttachedServer implements DatabaseServer {
   @Override
   public @Nullable Long getProcessId() {
     return processId;
+  }
+
+  /** Where an earlier recovery has started is unknown. */
+  @Override
+  public Long getUncheckedRedoLsn() {
+    return redoLsn;
   }
 
   /** The server keeps running. */

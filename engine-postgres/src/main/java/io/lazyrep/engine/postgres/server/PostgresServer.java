@@ -64,7 +64,7 @@ public final class PostgresServer implements DatabaseServer {
 
   private volatile @Nullable Process postmaster;
   private volatile String lastLogLine = "";
-  private volatile @Nullable RelationSizes unconfirmedSizes;
+  private volatile @Nullable Long uncheckedRedoLsn;
 
   public PostgresServer(ClusterConfig cluster, Path directory) {
     this.cluster = cluster;
@@ -83,8 +83,7 @@ public final class PostgresServer implements DatabaseServer {
     stop("QUIT");
     ServerAccount account = prepareData();
     Path data = directory.resolve(DATA);
-    RelationSizes sizes = RelationSizes.checkSizes(data);
-    unconfirmedSizes = sizes == null ? null : RelationSizes.storeUnconfirmedSizes(data, sizes);
+    uncheckedRedoLsn = RelationSizes.checkSizes(data) ? null : ControlFile.readRedoLsn(data);
     // A newer major version may have been installed beside the one that wrote the data.
     PostgresInstallation installation = PostgresInstallation.locate(cluster, data);
     // No process of this server runs, and another process may have the recorded id by now.
@@ -153,15 +152,15 @@ public final class PostgresServer implements DatabaseServer {
     return process != null && process.isAlive() ? process.pid() : null;
   }
 
-  /** Returns the file sizes from before recovery, or null if they need no further check. */
-  public @Nullable RelationSizes getUnconfirmedSizes() {
-    return unconfirmedSizes;
+  @Override
+  public @Nullable Long getUncheckedRedoLsn() {
+    return uncheckedRedoLsn;
   }
 
   /** Lets {@link #close} record the file sizes, which the next start then trusts. */
-  public void confirmSizes() throws IOException {
-    RelationSizes.deleteUnconfirmedSizes(directory.resolve(DATA));
-    unconfirmedSizes = null;
+  @Override
+  public void confirmFiles() {
+    uncheckedRedoLsn = null;
   }
 
   /** Shuts the server down with a checkpoint, or without one if a backend does not exit. */
@@ -171,7 +170,7 @@ public final class PostgresServer implements DatabaseServer {
     boolean wasRunning = getProcessId() != null;
     stopUnlessInterrupted("INT");
     if (wasRunning
-        && unconfirmedSizes == null
+        && uncheckedRedoLsn == null
         && process != null
         && !process.isAlive()
         && process.exitValue() == 0) {

@@ -1,5 +1,7 @@
 package io.lazyrep.engine.postgres.server;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.lazyrep.core.storage.CorruptFileException;
 import io.lazyrep.core.storage.RecordFiles;
 import java.io.IOException;
@@ -23,7 +25,6 @@ import org.slf4j.LoggerFactory;
 public record RelationSizes(int controlChecksum, Map<String, Long> sizesByPath) {
   private static final Logger LOGGER = LoggerFactory.getLogger(RelationSizes.class);
   private static final String FILE_NAME = "relation-sizes";
-  private static final String UNCONFIRMED_FILE_NAME = "unconfirmed-relation-sizes";
 
   /** A segment of the main fork of a relation that is not temporary. */
   private static final Pattern SEGMENT_NAME = Pattern.compile("\\d+(\\.\\d+)?");
@@ -37,14 +38,14 @@ public record RelationSizes(int controlChecksum, Map<String, Long> sizesByPath) 
    * Throws if a file has shrunk since {@link #writeSizes}, and no server has started since.
    * Otherwise deletes the record, which the next start outdates.
    *
-   * @return the current sizes, or null if the record has confirmed them
+   * @return whether the record has confirmed the sizes
    */
-  static @Nullable RelationSizes checkSizes(Path data) throws IOException {
+  static boolean checkSizes(Path data) throws IOException {
     Path file = data.resolveSibling(FILE_NAME);
-    RelationSizes actual = measureSizes(data);
     if (!Files.exists(file)) {
-      return actual;
+      return false;
     }
+    RelationSizes actual = measureSizes(data);
     boolean isConfirmed = false;
     try {
       RelationSizes expected = RecordFiles.readRecord(file, RelationSizes.class);
@@ -56,32 +57,7 @@ public record RelationSizes(int controlChecksum, Map<String, Long> sizesByPath) 
       LOGGER.warn("the sizes of the files in {} are not checked", data, corruption);
     }
     Files.delete(file);
-    return isConfirmed ? null : actual;
-  }
-
-  /**
-   * Stores and returns the smallest size of each file at any start since {@link
-   * #deleteUnconfirmedSizes}. An earlier recovery may have extended a truncated file with zeros.
-   */
-  static RelationSizes storeUnconfirmedSizes(Path data, RelationSizes actual) throws IOException {
-    Path file = data.resolveSibling(UNCONFIRMED_FILE_NAME);
-    Map<String, Long> sizesByPath = new TreeMap<>(actual.sizesByPath);
-    if (Files.exists(file)) {
-      try {
-        Map<String, Long> earlier = RecordFiles.readRecord(file, RelationSizes.class).sizesByPath;
-        sizesByPath.replaceAll((path, size) -> Math.min(size, earlier.getOrDefault(path, 0L)));
-      } catch (CorruptFileException corruption) {
-        LOGGER.warn("no size of a file in {} is trusted", data, corruption);
-        sizesByPath.clear();
-      }
-    }
-    RelationSizes smallest = new RelationSizes(actual.controlChecksum, sizesByPath);
-    RecordFiles.writeRecord(file, RelationSizes.class, smallest);
-    return smallest;
-  }
-
-  static void deleteUnconfirmedSizes(Path data) throws IOException {
-    Files.deleteIfExists(data.resolveSibling(UNCONFIRMED_FILE_NAME));
+    return isConfirmed;
   }
 
   private static void requireSizes(
@@ -96,19 +72,24 @@ public record RelationSizes(int controlChecksum, Map<String, Long> sizesByPath) 
     }
   }
 
-  private static RelationSizes measureSizes(Path data) throws IOException {
-    Map<String, Long> sizesByPath = new TreeMap<>();
+  /** Returns the segments of all tables and indexes in the databases. */
+  public static List<Path> listSegmentFiles(Path data) throws IOException {
+    List<Path> files = new ArrayList<>();
     for (Path database : RecordFiles.listDirectory(data.resolve("base"))) {
-      if (!Files.isDirectory(database)) {
-        continue;
-      }
-      for (Path file : RecordFiles.listDirectory(database)) {
-        if (SEGMENT_NAME.matcher(file.getFileName().toString()).matches()) {
-          sizesByPath.put(data.relativize(file).toString(), Files.size(file));
-        }
+      if (Files.isDirectory(database)) {
+        files.addAll(RecordFiles.listDirectory(database));
       }
     }
-    byte[] control = Files.readAllBytes(data.resolve("global/pg_control"));
+    files.removeIf(file -> !SEGMENT_NAME.matcher(file.getFileName().toString()).matches());
+    return files;
+  }
+
+  private static RelationSizes measureSizes(Path data) throws IOException {
+    Map<String, Long> sizesByPath = new TreeMap<>();
+    for (Path file : listSegmentFiles(data)) {
+      sizesByPath.put(data.relativize(file).toString(), Files.size(file));
+    }
+    byte[] control = Files.readAllBytes(data.resolve(ControlFile.PATH));
     return new RelationSizes(RecordFiles.computeChecksum(ByteBuffer.wrap(control)), sizesByPath);
   }
 }

@@ -1,6 +1,14 @@
 package io.lazyrep.engine.postgres.execution;
 
+import io.lazyrep.engine.postgres.server.ControlFile;
+import io.lazyrep.engine.postgres.backup.PageInventory;
+import io.lazyrep.core.storage.RecordFiles;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lazyrep.engine.postgres.connection.BackendConnection;
@@ -17,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** {@link TestReplica#start} ends the running server without a checkpoint, like a crash. */
+@Timeout(300)
 class TruncatedTableTest {
   private static final int PAGE_BYTES = 8192;
   private static final String EXPECTED_ERROR = "of table public.seats lacks page";
@@ -64,6 +73,59 @@ class TruncatedTableTest {
     truncateTableFile(PAGE_BYTES);
     assertThatThrownBy(replica::start).hasStackTraceContaining(EXPECTED_ERROR);
     assertThat(tableFile).hasSize(sizeBytes);
+  }
+
+  /** Without {@code isRecorded}, the crash usually precedes the inventory of the checkpoint. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void findsMissingPagesOfTableWithoutIndex(boolean isRecorded, boolean isExtended) throws Exception {
+    runCheckpoint(isRecorded);
+    if (isExtended) {
+      executeStatements("INSERT INTO public.seats VALUES (5001, 7)");
+    }
+    truncateTableFile(PAGE_BYTES);
+    assertThatThrownBy(replica::start).hasStackTraceContaining(EXPECTED_ERROR + " 1,");
+  }
+
+  @Test
+  void findsMissingPagesThatOnlyTheWalNames() throws Exception {
+    Path inventoryFile = directory.resolve("page-inventory");
+    executeStatements("SELECT pg_create_physical_replication_slot('test', true)");
+    runCheckpoint(true);
+    byte[] inventory = Files.readAllBytes(inventoryFile);
+    long sizeBytes = Files.size(tableFile);
+    executeStatements("INSERT INTO public.seats SELECT generate_series(1, 5000), 8");
+    runCheckpoint(true);
+    replica.await(replica.engine::stop);
+    Files.write(inventoryFile, inventory);
+
+    truncateTableFile(sizeBytes);
+    assertThatThrownBy(replica::start).hasStackTraceContaining(EXPECTED_ERROR + " 23,");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void acceptsRecordedPagesThatVacuumHasTruncatedAndUnusedPages(boolean hasLaterCheckpoint) throws Exception {
+    runCheckpoint(true);
+    executeStatements("DELETE FROM public.seats WHERE id > 1");
+    while (Files.size(tableFile) > PAGE_BYTES) {
+      executeStatements("VACUUM public.seats");
+    }
+    // As after a concurrent extension.
+    Files.write(tableFile, new byte[3 * PAGE_BYTES], StandardOpenOption.APPEND);
+    if (hasLaterCheckpoint) {
+      executeStatements("CHECKPOINT");
+    }
+    assertThatCode(replica::start).doesNotThrowAnyException();
+  }
+
+  private void runCheckpoint(boolean waitsForInventory) throws Exception {
+    executeStatements("CHECKPOINT");
+    while (waitsForInventory
+        && RecordFiles.readRecord(directory.resolve("page-inventory"), PageInventory.class).redoLsn()
+            != ControlFile.readRedoLsn(directory.resolve(PostgresServer.DATA))) {
+      Thread.sleep(10);
+    }
   }
 
   @Test

@@ -43,26 +43,6 @@ class RelationSizesTest {
   }
 
   @Test
-  void keepsSmallestSizeUntilItIsConfirmed() throws IOException {
-    storeUnconfirmedSize(16384);
-    storeUnconfirmedSize(8192);
-    assertThat(storeUnconfirmedSize(16384)).containsValue(8192L);
-    RelationSizes.deleteUnconfirmedSizes(data);
-    assertThat(storeUnconfirmedSize(16384)).containsValue(16384L);
-  }
-
-  @Test
-  void trustsNoSizeAfterCorruptUnconfirmedRecord() throws IOException {
-    Files.writeString(directory.resolve("unconfirmed-relation-sizes"), "corrupt content");
-    assertThat(storeUnconfirmedSize(16384)).isEmpty();
-  }
-
-  private Map<String, Long> storeUnconfirmedSize(long sizeBytes) throws IOException {
-    RelationSizes actual = new RelationSizes(0, Map.of("base/5/16384", sizeBytes));
-    return RelationSizes.storeUnconfirmedSizes(data, actual).sizesByPath();
-  }
-
-  @Test
   void ignoresCorruptRecord() throws IOException {
     Files.writeString(directory.resolve("relation-sizes"), "corrupt content");
     RelationSizes.checkSizes(data);
