@@ -10,6 +10,8 @@ Found by a model that tested the operator's tools.
 `postgres.max_backup_wal_mb`. A small fixed default would fail every backup of a large, busy database, and
 `max_slot_wal_keep_size` cannot follow the free space.
 
+The receiver now [copies the WAL as it is written](streamed-backup-wal.md), and `ImageWal` applies the limit only to what it lacks.
+
 **Cost.** A second connection for each image.
 
 **Test.** `operator_backup_retains_unlimited_wal.py` sets the new limit. No test fills a disk to reach the other one.

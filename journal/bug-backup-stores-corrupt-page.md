@@ -26,8 +26,7 @@ newer one is cached, and a zeroed index page that is not cached. The LSN compari
 For GiST, GIN, SP-GiST, BRIN and hash indexes, `IndexLinks` reads the links in the index's pages, and none may lead to a page
 of zeros (`durability_backup_stores_zeroed_gist_page.py`). It runs only for an index that has such a page.
 
-**Not covered.** Files without a checksum, such as `pg_xact`, and a lost write of an uncached index page
-(`durability_backup_stores_outdated_index_page.py`, an expected failure). They need a server that starts on the copy, and certifiers have none. The only replica of
+**Not covered.** Files without a checksum, such as `pg_xact`. The only replica of
 a cluster has no witness, so a zeroed page that is not cached passes there.
 
 **Cost (reasoned).** One checksum for each copied page, and a second read of the image's WAL and of the cached pages.
@@ -36,5 +35,7 @@ DDL on a B-tree's table waits for its check.
 **Tests.** `PostgresImageTest` has each fault. `durability_backup_stores_corrupt_page.py` failed before the fix, and
 so did the retest's two scripts, whose faults that class now has.
 
-**Considered for the lost index write, not built.** `amcheck` with `heapallindexed` at every backup covers only B-trees, reads
-each table once for each index, and makes the apply of DDL wait meanwhile.
+**A lost write of an uncached index page** needs a server that starts on the copy, and certifiers have none. So `RestoredIndexes` runs
+`REINDEX` when a backup is used, before the replay (`test_backup_stores_outdated_index_page.py`). `amcheck` with `heapallindexed` was not built: it covers only
+B-trees, finds no entry that a `VACUUM` has removed, and also reads each table once for each index. A seed is exempt, because its indexes were just
+built. So is a copy of a peer, whose point is to be faster than a restore; it has the indexes with which that peer serves.

@@ -32,9 +32,10 @@ lookup that fails uses the key's other columns. The replay never restores that v
 Those columns were ambiguous for a key that is only generated: a model wrote such a backup with c1b740d, and `restore` failed with
 `21000`. The lookup now first compares the inputs of the key's expression too, which can cost a scan per row.
 
-**Open.** An update has only a new image. If it has changed an input but not the origin's key, and the other columns are ambiguous,
-the replay still stops: `durability_old_log_with_generated_key.py` is an expected failure. The log does not say which rows kept the
-origin's value. Looking up the recomputed key was not built, because that can be another row's.
+An update has only a new image. If it has changed an input but not the origin's key, and the other columns are ambiguous, the replay
+computes the key of each candidate in every time zone (`find_row_in_any_time_zone`). The origin's zone is among them, so a single match is the
+right row. That costs one scan for each zone, only where the replay stopped before. Looking up the recomputed key was not built, because that can be
+another row's. If two rows match, the log does not say which one changed, and the replay stops with `21000`.
 
 ## Cost
 

@@ -18,6 +18,8 @@ nothing about the data.
 
 ## After a crash
 
+The [page inventory](page-inventory.md) has replaced the check that this section describes, and closed its gaps.
+
 No record applies then, because `VACUUM` shrinks files at any time. But it first removes the index entries of those pages. So
 `TruncationCheck` reads the files of each table's smallest valid B-tree, and fails the start if an entry refers to a missing page.
 A page of zeros beyond the size before recovery counts as missing, because replaying a later write extends the file again.
@@ -33,8 +35,7 @@ Autovacuum already runs, so the server's buffers must confirm a suspect. A stop 
 
 **Tests.** `durability_table_file_truncated_after_crash.py`, formerly an expected failure, and `TruncatedTableTest`.
 
-**Open.** The check covers neither attached servers nor rows that are in no B-tree
-(`durability_unindexed_table_truncated_after_crash.py`, an expected failure). Only `verify` finds those cases.
+**Gaps.** The check covered neither attached servers nor rows that are in no B-tree.
 
 A model that retested the check found two gaps, which are fixed. It accepted a partial page, and the
 engine's second start trusted a file that the first recovery had extended (`durability_truncation_check_gaps.py`). The earlier

@@ -126,36 +126,6 @@ class BackupTest {
     }
   }
 
-  @Test
-  void lowDiskStillTakesTheBackupThatFreesIt() throws SQLException {
-    try (TestCluster cluster = TestCluster.builder(EngineKind.POSTGRES).replicas(1).certifiers(1).dispatchers(1).start()) {
-      cluster.execute("CREATE TABLE notes (id integer PRIMARY KEY)", "INSERT INTO notes VALUES (1)");
-      cluster.kill("certifier-1");
-      cluster.runOnDirectory("cluster", "up", "--set=certifier.min_free_disk_mb=" + Integer.MAX_VALUE).requireSuccess();
-
-      cluster.waitUntil("a backup is logged", () -> readGauge(cluster, "certifier-1", "lazyrep_certifier_retained_version") > 1);
-      cluster.waitUntil(
-          "the replica has reported the size of the next backup",
-          () -> readGauge(cluster, "certifier-1", "lazyrep_certifier_next_backup_bytes") > 10 << 20);
-    }
-  }
-
-  @Test
-  void healthIsDegradedFromFailedBackupUntilNextOne() throws Exception {
-    try (TestCluster cluster = configureCluster(EngineKind.EMBEDDED).replicas(1).certifiers(1).set("backup.interval_kb", 1).start()) {
-      Path backups = cluster.getDataDirectory("certifier-1").resolve("backups");
-      Files.delete(backups);
-      Files.createFile(backups);
-      cluster.execute("CREATE TABLE notes (note text)", "INSERT INTO notes VALUES ('%s')".formatted("x".repeat(10_000)));
-      cluster.waitUntil("the failure is reported", () -> cluster.getStatus().toJson().toString().contains("The last base backup has failed"));
-      assertThat(cluster.getStatus().toJson().path("health").asText()).isEqualTo("degraded");
-
-      Files.delete(backups);
-      Files.createDirectories(backups);
-      cluster.waitUntil("health is ok", () -> cluster.getStatus().toJson().path("health").asText().equals("ok"));
-    }
-  }
-
   private static TestCluster.Builder configureCluster(EngineKind engine) {
     return TestCluster.builder(engine)
         .dispatchers(1)
@@ -195,7 +165,7 @@ class BackupTest {
         .orElseThrow();
   }
 
-  private static double readGauge(TestCluster cluster, String nodeId, String name) {
+  static double readGauge(TestCluster cluster, String nodeId, String name) {
     return cluster
         .fetchHttp(nodeId, "/metrics")
         .body()
