@@ -12,7 +12,7 @@ from support.backups import BACKUP_SETTINGS, grow_log
 from support.nodes import delete_data, get_data_directory, kill_nodes, read_log, start_nodes
 from support.replicas import execute_on_server
 from support.sql import execute_with_retry
-from support.waiting import wait_for_result
+from support.waiting import wait_for_result, wait_until
 
 SEGMENT_COUNT = 12
 SETTINGS = BACKUP_SETTINGS | {"backup.rate_mb_per_second": 1, "postgres.max_wal_size_mb": 64, "postgres.max_backup_wal_mb": 64}
@@ -35,7 +35,7 @@ def test_backup_streams_wal(cluster):
         [(name,)] = execute_on_server(cluster, "replica-1", "SELECT pg_walfile_name(pg_switch_wal() - 1)")
         wait_for_result(lambda: glob.glob(f"{backup_directory}/*/log/files/data/pg_wal/{name}") or has_ended(),
                         f"the copy of segment {name}")
-    wait_for_result(has_ended, "the end of the backup", 240)
+    assert wait_until(has_ended, 240), "the backup has not ended"
     assert "no backup was stored" not in read_log(cluster, "certifier-1")
 
     kill_nodes(cluster, "replica-1")

@@ -1,15 +1,14 @@
 """A replica with a zeroed page of a GIN index never answers a query that reads it, and is not rebuilt.
 
 Trigger: the root page of a GIN index of replica-1 reads as zeros, as after a lost write. replica-2 is intact.
-Expected: the query gets 40001 or all rows, and replica-1 is rebuilt.
-Cause: a page of zeros passes the checksum, and GIN, SP-GiST and BRIN do not check the pages that they read.
+Expected: the query gets 40001 or all rows, and the index is rebuilt.
+Former cause: a page of zeros passes the checksum, and GIN, SP-GiST and BRIN do not check the pages that they read.
 """
 
 import concurrent.futures
 
 import pytest
 
-from support.known_issues import known_issue
 from support.replicas import flush_table
 from support.sql import execute_with_retry
 
@@ -17,7 +16,6 @@ PAGE_BYTES = 8192
 QUERY = "SET enable_seqscan = off; SELECT count(*) FROM shows WHERE tags @> '{rock}'"
 
 
-@known_issue("the query through the index gave", race="the order of the sessions is not forced")
 @pytest.mark.cluster(dispatchers=1)
 def test_zeroed_gin_page(cluster):
     cluster.execute("CREATE TABLE shows (id int PRIMARY KEY, tags text[])")

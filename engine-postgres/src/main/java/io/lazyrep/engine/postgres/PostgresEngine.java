@@ -1,5 +1,7 @@
 package io.lazyrep.engine.postgres;
 
+import io.lazyrep.engine.postgres.backup.IndexScrubber;
+import java.util.HashSet;
 import io.lazyrep.core.storage.WorkerThread;
 import io.lazyrep.engine.postgres.backup.PageRecorder;
 import io.lazyrep.engine.postgres.backup.RestoredIndexes;
@@ -66,6 +68,7 @@ public final class PostgresEngine implements Engine {
     private @Nullable Prefetcher prefetcher;
     private @Nullable PostmasterMonitor postmasterMonitor;
     private @Nullable PageRecorder pageRecorder;
+    private @Nullable IndexScrubber indexScrubber;
     private boolean isClosed;
 
     void close() {
@@ -75,6 +78,9 @@ public final class PostgresEngine implements Engine {
       isClosed = true;
       if (postmasterMonitor != null) {
         postmasterMonitor.close();
+      }
+      if (indexScrubber != null) {
+        indexScrubber.close();
       }
       if (pageRecorder != null) {
         pageRecorder.close();
@@ -104,6 +110,8 @@ public final class PostgresEngine implements Engine {
             return thread;
           });
   private final WorkerThread scanThread = new WorkerThread("postgres-page-scan");
+  private final WorkerThread scrubThread = new WorkerThread("postgres-index-scrub");
+  private final Set<String> corruptIndexPaths = new HashSet<>();
   private final FailedCommitDescriber failedCommits = new FailedCommitDescriber();
   private volatile Run run = new Run();
 
@@ -199,8 +207,12 @@ public final class PostgresEngine implements Engine {
     PageRecorder pageRecorder =
         new PageRecorder(context.reactor(), connector, disk, new DiskQueue(scanThread, context.reactor()), context.directory());
     started.pageRecorder = pageRecorder;
+    IndexScrubber indexScrubber =
+        new IndexScrubber(context.reactor(), connector, new DiskQueue(scrubThread, context.reactor()), context.directory(), corruptIndexPaths, context.failureHandler());
+    started.indexScrubber = indexScrubber;
     if (started.isClosed) {
       pageRecorder.close();
+      indexScrubber.close();
     }
     return checkTableFiles(started, connector, disk)
         .thenCompose(checked -> ReplicatedDatabase.open(connector, context.cluster(), context.metrics(), LargeContext.create(context)))
@@ -211,7 +223,7 @@ public final class PostgresEngine implements Engine {
               return CollationCheck.checkDatabase(connector, context.cluster())
                   .thenCompose(
                       checked -> RestoredIndexes.rebuildIndexes(connector, disk, context.directory()))
-.thenCompose(rebuilt -> pageRecorder.startRecording())
+.thenCompose(rebuilt -> pageRecorder.startRecording()).thenCompose(recorded -> indexScrubber.startScanning())
                   .thenCompose(
                       checked ->
                           TransactionExecutor.open(context, connector, database, failureHandler))
@@ -414,6 +426,7 @@ public final class PostgresEngine implements Engine {
     CompletableFuture.runAsync(() -> run.close(), context.reactor()).join();
     serverThread.shutdownNow();
     scanThread.close();
+    scrubThread.close();
     server.close();
   }
 

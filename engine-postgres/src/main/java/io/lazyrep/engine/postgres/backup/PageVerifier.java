@@ -1,5 +1,10 @@
 package io.lazyrep.engine.postgres.backup;
 
+import java.util.function.BooleanSupplier;
+import io.lazyrep.core.storage.RecordFiles;
+import java.nio.file.NoSuchFileException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.storage.DiskQueue;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
@@ -78,16 +83,11 @@ final class PageVerifier {
 
   private static final String INDEX_CORRUPTED = "XX002";
 
-  /** Reads a file of the image. The result is shorter if the file has been truncated. */
-  interface FileReader {
-    byte[] readRange(String path, long offset, int length) throws IOException;
-  }
-
   /** {@code path} is that of the first segment, relative to the data directory. */
   private record RelationFile(String path, String fileNode) {}
 
   private final BackendConnection connection;
-  private final FileReader reader;
+  private final Path directory;
   private final int pageBytes;
   private final long segmentPages;
   private final boolean hasChecksums;
@@ -98,9 +98,9 @@ final class PageVerifier {
   private final byte[] zeroPage;
   private final Map<RelationFile, BitSet> zeroPageNumbers = new HashMap<>();
 
-  private PageVerifier(BackendConnection connection, FileReader reader, long startLsn, Row format) {
+  private PageVerifier(BackendConnection connection, Path directory, long startLsn, Row format) {
     this.connection = connection;
-    this.reader = reader;
+    this.directory = directory;
     pageBytes = format.getInt(0);
     segmentPages = format.getInt(1);
     hasChecksums = format.getBoolean(2);
@@ -109,10 +109,10 @@ final class PageVerifier {
   }
 
   static CompletableFuture<PageVerifier> open(
-      BackendConnection connection, FileReader reader, long startLsn) {
+      BackendConnection connection, Path directory, long startLsn) {
     return connection
         .query(READ_FORMAT)
-        .thenApply(result -> new PageVerifier(connection, reader, startLsn, result.getOnlyRow()));
+        .thenApply(result -> new PageVerifier(connection, directory, startLsn, result.getOnlyRow()));
   }
 
   /**
@@ -121,7 +121,7 @@ final class PageVerifier {
    * @throws EngineCorruptionException if a page fails its checksum
    */
   byte[] readRange(String path, long offset, int length) throws IOException {
-    byte[] bytes = reader.readRange(path, offset, length);
+    byte[] bytes = readFile(path, offset, length);
     Matcher name = RELATION_FILE.matcher(path);
     if (!name.matches()) {
       return bytes;
@@ -139,6 +139,24 @@ final class PageVerifier {
     return bytes;
   }
 
+  /** The result is shorter if the file has been truncated or deleted, which recovery repeats. */
+  private byte[] readFile(String path, long offset, int length) throws IOException {
+    try (FileChannel file = FileChannel.open(directory.resolve(path))) {
+      return RecordFiles.readRange(file, offset, length);
+    } catch (NoSuchFileException deleted) {
+      return new byte[0];
+    }
+  }
+
+  /** Blocks. {@code path} is that of a first segment, relative to the data directory. */
+  void readRelation(String path, BooleanSupplier isCancelled) throws IOException {
+    for (long pageNumber = 0; !isCancelled.getAsBoolean(); pageNumber++) {
+      if (readStoredPage(path, pageNumber).length < pageBytes) {
+        return;
+      }
+    }
+  }
+
   private byte[] rereadPage(String path, long offset, long pageNumber) throws IOException {
     for (int readCount = 1; readCount < MAX_READ_COUNT; readCount++) {
       try {
@@ -147,7 +165,7 @@ final class PageVerifier {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("the read of " + path + " was interrupted");
       }
-      byte[] page = Arrays.copyOf(reader.readRange(path, offset, pageBytes), pageBytes);
+      byte[] page = Arrays.copyOf(readFile(path, offset, pageBytes), pageBytes);
       if (Arrays.equals(page, zeroPage) || PageChecksum.isValid(page, pageNumber)) {
         return page;
       }
@@ -249,11 +267,13 @@ final class PageVerifier {
 
   /** Returns zeros if the file has been truncated. */
   private byte[] readPage(RelationFile file, long pageNumber) throws IOException {
+    return Arrays.copyOf(readStoredPage(file.path(), pageNumber), pageBytes);
+  }
+
+  private byte[] readStoredPage(String relationPath, long pageNumber) throws IOException {
     long segmentIndex = pageNumber / segmentPages;
-    String path =
-        PostgresServer.DATA + "/" + file.path() + (segmentIndex == 0 ? "" : "." + segmentIndex);
-    return Arrays.copyOf(
-        readRange(path, pageNumber % segmentPages * pageBytes, pageBytes), pageBytes);
+    String path = PostgresServer.DATA + "/" + relationPath + (segmentIndex == 0 ? "" : "." + segmentIndex);
+    return readRange(path, pageNumber % segmentPages * pageBytes, pageBytes);
   }
 
   /**

@@ -87,7 +87,7 @@ public final class PostgresImage implements EngineImage {
         .thenCompose(
             lsn -> {
               wal.setStartLsn(lsn);
-              return PageVerifier.open(connection, this::readDataFile, lsn);
+              return PageVerifier.open(connection, directory, lsn);
             })
         .thenCompose(
             verifier -> {
@@ -169,15 +169,6 @@ public final class PostgresImage implements EngineImage {
     }
     byte[] bytes = Objects.requireNonNull(pages).readRange(path, offset, length);
     return bytes.length == length ? bytes : Arrays.copyOf(bytes, length);
-  }
-
-  /** The file may have been truncated or deleted, which recovery repeats. */
-  private byte[] readDataFile(String path, long offset, int length) throws IOException {
-    try (FileChannel file = FileChannel.open(directory.resolve(path))) {
-      return RecordFiles.readRange(file, offset, length);
-    } catch (NoSuchFileException deleted) {
-      return new byte[0];
-    }
   }
 
   private CompletableFuture<Long> queryLsn(String expression) {

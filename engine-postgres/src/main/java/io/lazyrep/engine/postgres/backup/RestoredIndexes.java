@@ -91,7 +91,7 @@ public final class RestoredIndexes {
   }
 
   /** Takes those of {@code tables} that no other worker has taken. The functions of an index run as its table's owner, and can use unqualified names. */
-  private static CompletableFuture<Void> runWorker(BackendConnection connection, Set<List<String>> tables) {
+  static CompletableFuture<Void> runWorker(BackendConnection connection, Set<List<String>> tables) {
     return connection
         .executeScript("SET search_path = public, pg_temp; SET maintenance_work_mem = '256MB'")
         .thenCompose(
