@@ -6,8 +6,8 @@ Former cause: a dispatcher and a replica ignored the leaders of lower histories.
 
 import pytest
 
-from support.data_loss import CERTIFIER_IDS, accept_data_loss, delete_certifier_disks, lose_commit_of_future_history, read_owner
-from support.nodes import start_nodes
+from support.data_loss import CERTIFIER_IDS, SURVIVOR_ID, accept_data_loss, lose_commit_of_future_history, read_owner
+from support.nodes import delete_data, start_nodes
 from support.sql import execute_with_retry
 from support.waiting import CONDITION_TIMEOUT_SECONDS, wait_until
 
@@ -15,7 +15,7 @@ from support.waiting import CONDITION_TIMEOUT_SECONDS, wait_until
 @pytest.mark.cluster(engine="embedded", replicas=1, certifiers=3, dispatchers=1)
 def test_second_data_loss_lowers_history_id(cluster):
     connection = lose_commit_of_future_history(cluster, "+3y")
-    delete_certifier_disks(cluster)
+    delete_data(cluster, SURVIVOR_ID)
     accept_data_loss(cluster, dict.fromkeys(CERTIFIER_IDS, "+0d"))
     start_nodes(cluster, *CERTIFIER_IDS)
 

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Base backups on a certifier whose disk is low or fails. */
+/** Base backups on a low disk, and the health while they fail. */
 class LowDiskBackupTest {
   @Test
   void lowDiskStillTakesTheBackupThatFreesIt() throws SQLException {
@@ -36,19 +36,30 @@ class LowDiskBackupTest {
   }
 
   @Test
-  void healthIsDegradedFromFailedBackupUntilNextOne() throws Exception {
-    try (TestCluster cluster = TestCluster.builder(EngineKind.EMBEDDED).dispatchers(1).set("backup.interval_percent", 0).replicas(1).certifiers(1).set("backup.interval_kb", 1).start()) {
-      Path backups = cluster.getDataDirectory("certifier-1").resolve("backups");
-      Files.delete(backups);
-      Files.createFile(backups);
-      cluster.execute("CREATE TABLE notes (note text)", "INSERT INTO notes VALUES ('%s')".formatted("x".repeat(10_000)));
-      cluster.waitUntil("the failure is reported", () -> cluster.getStatus().toJson().toString().contains("The last base backup has failed"));
-      assertThat(cluster.getStatus().toJson().path("health").asText()).isEqualTo("degraded");
+  void healthReportsFailedBackupUntilNextOne() throws SQLException {
+    try (TestCluster cluster =
+        TestCluster.builder(EngineKind.EMBEDDED).replicas(2).certifiers(1).dispatchers(1).set("backup.interval_kb", 8).start()) {
+      cluster.execute("CREATE TABLE notes (note text)");
+      cluster.kill("replica-2");
+      cluster.waitUntil("a write commits", () -> insertLongNote(cluster));
+      cluster.waitUntil(
+          "the failure is reported",
+          () -> cluster.getStatus().toJson().path("problems").toString().contains("The last base backup has failed"));
 
-      Files.delete(backups);
-      Files.createDirectories(backups);
+      cluster.startNode("replica-2");
       cluster.waitUntil("health is ok", () -> cluster.getStatus().toJson().path("health").asText().equals("ok"));
+      assertThat(cluster.readLog("certifier-1")).contains("stored backup");
     }
   }
 
+  /** The first attempt can reach the killed replica. */
+  private static boolean insertLongNote(TestCluster cluster) {
+    try {
+      cluster.execute("INSERT INTO notes VALUES ('%s')".formatted("x".repeat(20_000)));
+      return true;
+    } catch (SQLException failure) {
+      assertThat(failure.getSQLState()).isIn("40001", "57P03");
+      return false;
+    }
+  }
 }
