@@ -87,7 +87,9 @@ public final class Certifier implements RunningNode {
         new BackupStore(
             node.dataDirectory().resolve(BACKUP_DIRECTORY),
             new DiskQueue(backupWorker, backupReactor),
-            Math.min(((long) cluster.get(CertifierSettings.MIN_FREE_DISK_MB) << 20) / 2, RAFT_RESERVE_BYTES));
+            Math.min(
+                ((long) cluster.get(CertifierSettings.MIN_FREE_DISK_MB) << 20) / 2,
+                RAFT_RESERVE_BYTES));
     backups =
         CompletableFuture.supplyAsync(
                 () ->
@@ -146,11 +148,8 @@ public final class Certifier implements RunningNode {
     RaftConsensus.format(cluster, node);
   }
 
-  /**
-   * Makes a node that has lost data a voter again, and begins a new history.
-   */
-  public static void acceptDataLoss(ClusterConfig cluster, NodeConfig node)
-      throws IOException {
+  /** Makes a node that has lost data a voter again, and begins a new history. */
+  public static void acceptDataLoss(ClusterConfig cluster, NodeConfig node) throws IOException {
     boolean isLogEmpty = RaftConsensus.acceptDataLoss(cluster, node);
     // Files that outlived a corrupt Raft log may hold versions that the new history reuses.
     for (String name : List.of(WRITESET_DIRECTORY, BACKUP_DIRECTORY)) {

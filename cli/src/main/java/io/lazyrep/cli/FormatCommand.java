@@ -13,8 +13,6 @@ import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,8 +1,7 @@
 package io.lazyrep.certifier.backup;
 
-import io.lazyrep.core.runtime.Futures;
-import io.lazyrep.core.backup.ImageCopy;
 import io.lazyrep.core.backup.ImageClient;
+import io.lazyrep.core.backup.ImageCopy;
 import io.lazyrep.core.backup.ImageDirectory;
 import io.lazyrep.core.backup.ImageDownload;
 import io.lazyrep.core.backup.ImageManifest;
@@ -11,6 +10,7 @@ import io.lazyrep.core.backup.ImageResponse;
 import io.lazyrep.core.backup.ImageTransferException;
 import io.lazyrep.core.backup.ImageVerifier;
 import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.storage.DiskHealth;
 import java.time.Duration;
@@ -77,10 +77,14 @@ final class BackupJob {
     if (disk.hasTimedOut()) {
       source.close();
     } else if (spaceCheck.isDone()) {
-      spaceCheck = store.requireSpace(0).exceptionally(failure -> {
-        copy.completeExceptionally(failure);
-        return null;
-      });
+      spaceCheck =
+          store
+              .requireSpace(0)
+              .exceptionally(
+                  failure -> {
+                    copy.completeExceptionally(failure);
+                    return null;
+                  });
     }
   }
 
@@ -96,7 +100,8 @@ final class BackupJob {
   private CompletableFuture<ImageManifest> storeImage(ImageClient source, ImageManifest manifest) {
     CompletableFuture<ImageManifest> transfer =
         store.createImage(manifest).thenCompose(image -> copyImage(source, image));
-    Futures.continueOn(reactor, transfer, () -> copy.complete(transfer.join()), copy::completeExceptionally);
+    Futures.continueOn(
+        reactor, transfer, () -> copy.complete(transfer.join()), copy::completeExceptionally);
     return copy.handle((copied, failure) -> new ImageRequest.Close(manifest.id()))
         .thenCompose(source::call)
         .handle((closed, failure) -> copy.join());
@@ -109,7 +114,8 @@ final class BackupJob {
         .copyImage(
             () ->
                 needsWitness()
-                    ? ImageVerifier.verifyImage(reactor, client, imageId, replicaIds, committedVersion)
+                    ? ImageVerifier.verifyImage(
+                        reactor, client, imageId, replicaIds, committedVersion)
                     : client.call(new ImageRequest.Capture(imageId, null)).thenRun(() -> {}))
         .thenApply(copied -> image.getManifest());
   }

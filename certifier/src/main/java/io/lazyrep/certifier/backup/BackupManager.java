@@ -1,6 +1,5 @@
 package io.lazyrep.certifier.backup;
 
-import io.micrometer.core.instrument.Gauge;
 import io.lazyrep.certifier.CertifierSettings;
 import io.lazyrep.certifier.service.CertifierService;
 import io.lazyrep.certifier.state.StorageState;
@@ -26,6 +25,7 @@ import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.storage.DiskHealth;
 import io.lazyrep.core.writeset.LogPosition;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -118,7 +118,9 @@ public final class BackupManager {
     schedule = new BackupSchedule(cluster.get(), nextFetchNanoTime);
     sizeEstimate = new BackupSizeEstimate(reactor);
     Gauge.builder("lazyrep.certifier.backup_failing", () -> isFailing ? 1 : 0).register(metrics);
-    Gauge.builder("lazyrep.certifier.next_backup_bytes", sizeEstimate::getSizeBytes).strongReference(true).register(metrics);
+    Gauge.builder("lazyrep.certifier.next_backup_bytes", sizeEstimate::getSizeBytes)
+        .strongReference(true)
+        .register(metrics);
     reactor.serve(
         ImageRequest.PROTOCOL,
         () -> new ImageConnection(reactor, reactor, disk, this::handleRequest));
@@ -160,7 +162,8 @@ public final class BackupManager {
     }
     inspectDisk(storage);
     boolean isDue =
-        view.isLeader() && schedule.isBackupDue(view, isBackupUrgent(storage), space.getLogRoomBytes());
+        view.isLeader()
+            && schedule.isBackupDue(view, isBackupUrgent(storage), space.getLogRoomBytes());
     hasLastFetchFailed &= Stream.of(backup, candidate).anyMatch(this::isMissing);
     isFailing = hasLastFetchFailed || (isDue && schedule.hasLastAttemptFailed());
     if (isJobRunning) {
@@ -178,9 +181,7 @@ public final class BackupManager {
             && !store.holdsBackup(candidate)
             && schedule.isFetchDeferred(candidate, now);
     List<BackupInfo> missing =
-        Stream.of(backup, isDeferred ? null : candidate)
-            .filter(this::isMissing)
-            .toList();
+        Stream.of(backup, isDeferred ? null : candidate).filter(this::isMissing).toList();
     if (!missing.isEmpty() && isFetchAllowed()) {
       startFetch(missing);
     } else if (isDue && !isDeferred && schedule.isAttemptAllowed(now)) {
@@ -282,14 +283,21 @@ public final class BackupManager {
   private DiskSpace describeSpace(long usableBytes, @Nullable BackupInfo backup) {
     ClusterConfig config = cluster.get();
     long backupBytes =
-        sizeEstimate.getSizeBytes() == 0 && backup != null ? backup.sizeBytes() : sizeEstimate.getSizeBytes();
-    long retainedKb = (long) config.get(CertifierSettings.LOG_RETENTION_KB) + config.get(CertifierSettings.SEGMENT_KB);
+        sizeEstimate.getSizeBytes() == 0 && backup != null
+            ? backup.sizeBytes()
+            : sizeEstimate.getSizeBytes();
+    long retainedKb =
+        (long) config.get(CertifierSettings.LOG_RETENTION_KB)
+            + config.get(CertifierSettings.SEGMENT_KB);
     return new DiskSpace(
         usableBytes,
         (long) config.get(CertifierSettings.MIN_FREE_DISK_MB) << 20,
         Math.max(0, backupBytes - store.estimateReplacementBytes()),
         // The log must also make up for the growth from one backup to the next.
-        stream.getStoredBytes() - (retainedKb << 10) - backupBytes + (backup == null ? 0 : backup.sizeBytes()));
+        stream.getStoredBytes()
+            - (retainedKb << 10)
+            - backupBytes
+            + (backup == null ? 0 : backup.sizeBytes()));
   }
 
   /** While updates are refused, the copy competes with no commit. */

@@ -52,7 +52,8 @@ final class BackupSchedule {
             config.get(CertifierSettings.BACKUP_INTERVAL_KB) * 1024L,
             sizeBytes / 100 * config.get(CertifierSettings.BACKUP_INTERVAL_PERCENT));
     // Truncation deletes whole segments.
-    return Math.min(intervalBytes, Math.max(logRoomBytes, config.get(CertifierSettings.SEGMENT_KB) * 1024L));
+    return Math.min(
+        intervalBytes, Math.max(logRoomBytes, config.get(CertifierSettings.SEGMENT_KB) * 1024L));
   }
 
   boolean isAttemptAllowed(long nowNanos) {

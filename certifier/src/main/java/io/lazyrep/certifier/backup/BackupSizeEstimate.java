@@ -29,11 +29,14 @@ final class BackupSizeEstimate {
 
   /** Asks the next replica, unless the last request is recent. A failure keeps the estimate. */
   void refreshSize(List<String> replicaIds) {
-    if (isRequestPending || replicaIds.isEmpty() || reactor.getNanoTime() - nextRequestNanoTime < 0) {
+    if (isRequestPending
+        || replicaIds.isEmpty()
+        || reactor.getNanoTime() - nextRequestNanoTime < 0) {
       return;
     }
     isRequestPending = true;
-    ImageClient replica = new ImageClient(reactor, replicaIds.get(Math.floorMod(requestCount++, replicaIds.size())));
+    ImageClient replica =
+        new ImageClient(reactor, replicaIds.get(Math.floorMod(requestCount++, replicaIds.size())));
     replica
         .call(new ImageRequest.MeasureSize(), ImageResponse.Size.class)
         .thenAccept(size -> sizeBytes = size.sizeBytes())

@@ -81,7 +81,8 @@ public final class BackupStore implements ImageConnection.Handler {
               if (usableBytes - addedBytes < reservedBytes) {
                 throw new ImageTransferException(
                     "the backup needs %d MB, and %s has %d MB free"
-                        .formatted((addedBytes + reservedBytes) >> 20, directory, usableBytes >> 20));
+                        .formatted(
+                            (addedBytes + reservedBytes) >> 20, directory, usableBytes >> 20));
               }
             });
   }
@@ -89,13 +90,18 @@ public final class BackupStore implements ImageConnection.Handler {
   /** Returns the size of all images but the largest complete one, which the others replace. */
   long estimateReplacementBytes() {
     return images.values().stream().mapToLong(ImageDirectory::estimateDurableBytes).sum()
-        - images.values().stream().filter(ImageDirectory::isComplete).mapToLong(ImageDirectory::estimateDurableBytes).max().orElse(0);
+        - images.values().stream()
+            .filter(ImageDirectory::isComplete)
+            .mapToLong(ImageDirectory::estimateDurableBytes)
+            .max()
+            .orElse(0);
   }
 
   CompletableFuture<ImageDirectory> createImage(ImageManifest manifest) {
     return requireSpace(manifest.getSizeBytes())
         .thenCompose(
-            checked -> disk.supply(() -> ImageDirectory.create(resolveImage(manifest.id()), manifest)))
+            checked ->
+                disk.supply(() -> ImageDirectory.create(resolveImage(manifest.id()), manifest)))
         .thenApply(
             image -> {
               images.put(manifest.id(), image);

@@ -1,8 +1,8 @@
 package io.lazyrep.certifier.backup;
 
 /**
- * The use of a certifier's disk. Only a base backup lets the log be truncated, so the log must leave
- * room for the next one.
+ * The use of a certifier's disk. Only a base backup lets the log be truncated, so the log must
+ * leave room for the next one.
  *
  * @param minimumBytes {@code certifier.min_free_disk_mb}
  * @param nextBackupBytes what the next backup will add to the disk

@@ -73,13 +73,11 @@ public final class RaftConsensus implements Consensus {
    * @return whether {@code node} holds no entry
    * @throws IllegalStateException unless the node is known to have lost data
    */
-  public static boolean acceptDataLoss(ClusterConfig cluster, NodeConfig node)
-      throws IOException {
+  public static boolean acceptDataLoss(ClusterConfig cluster, NodeConfig node) throws IOException {
     return acceptDataLoss(cluster, node, Instant.now());
   }
 
-  static boolean acceptDataLoss(
-      ClusterConfig cluster, NodeConfig node, Instant currentTime)
+  static boolean acceptDataLoss(ClusterConfig cluster, NodeConfig node, Instant currentTime)
       throws IOException {
     // Only a lower bound. RestartRule makes the id unique.
     long historyId = Math.max(1, currentTime.getEpochSecond());

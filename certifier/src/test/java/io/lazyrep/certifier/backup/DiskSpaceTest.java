@@ -14,7 +14,8 @@ class DiskSpaceTest {
     "305, 4, false, the backup would not free enough",
     "9, 0, true, the minimum is not free",
   })
-  void refusesUpdatesForNextBackupOnlyIfThatEndsTheRefusal(long usableBytes, long reclaimableBytes, boolean isLow, String description) {
+  void refusesUpdatesForNextBackupOnlyIfThatEndsTheRefusal(
+      long usableBytes, long reclaimableBytes, boolean isLow, String description) {
     assertThat(new DiskSpace(usableBytes, 10, 300, reclaimableBytes).isLow()).isEqualTo(isLow);
   }
 }

@@ -10,8 +10,6 @@ import io.lazyrep.core.certification.client.RemoteCertifierClient;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.config.ClusterConfig;
-import io.lazyrep.core.execution.ReplicaRequest;
-import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.runtime.LinkHandler;

@@ -43,6 +43,7 @@ public final class LocalCluster {
 
   /** PostgreSQL writes its changed buffers before it exits. As in {@code lazyrep@.service}. */
   private static final Duration SERVER_STOP_TIMEOUT = Duration.ofMinutes(15);
+
   private static final Duration EARLY_EXIT_TIMEOUT = Duration.ofSeconds(10);
 
   private final Path directory;
@@ -210,8 +211,15 @@ public final class LocalCluster {
               .flatMap(node -> node.findProcess().stream())
               .toList();
       boolean hasServer =
-          nodes.stream().anyMatch(node -> roles.contains(node.getConfig().role()) && node.findPostmaster().isPresent());
-      Processes.stop(processes, config.get(NodeSettings.DRAIN_TIMEOUT).plus(hasServer ? SERVER_STOP_TIMEOUT : STOP_TIMEOUT));
+          nodes.stream()
+              .anyMatch(
+                  node ->
+                      roles.contains(node.getConfig().role()) && node.findPostmaster().isPresent());
+      Processes.stop(
+          processes,
+          config
+              .get(NodeSettings.DRAIN_TIMEOUT)
+              .plus(hasServer ? SERVER_STOP_TIMEOUT : STOP_TIMEOUT));
     }
   }
 

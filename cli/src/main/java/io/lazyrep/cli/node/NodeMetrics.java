@@ -61,7 +61,8 @@ final class NodeMetrics {
   static NodeReport.Storage readStorage(MeterRegistry registry) {
     return new NodeReport.Storage(
         isSet(registry, "lazyrep.certifier.disk_low"),
-        isSet(registry, "lazyrep.certifier.refusing_updates"), isSet(registry, "lazyrep.certifier.backup_failing"));
+        isSet(registry, "lazyrep.certifier.refusing_updates"),
+        isSet(registry, "lazyrep.certifier.backup_failing"));
   }
 
   private static boolean isSet(MeterRegistry registry, String gaugeName) {

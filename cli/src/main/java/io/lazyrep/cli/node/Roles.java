@@ -19,7 +19,6 @@ import io.lazyrep.transport.NodeContext;
 import io.lazyrep.transport.RunningNode;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.OptionalLong;
 
 /** The only class that knows the implementations of the roles and the engines. */
 public final class Roles {

@@ -1,6 +1,5 @@
 package io.lazyrep.cli.transfer;
 
-import io.lazyrep.replica.engine.RestoreMarker;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.cli.node.Roles;
 import io.lazyrep.core.backup.ImageDirectory;
@@ -10,6 +9,7 @@ import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.storage.RecordFiles;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
+import io.lazyrep.replica.engine.RestoreMarker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -29,7 +29,11 @@ public final class ImageCopy {
 
   /** {@code pace} does not limit the rate of the log, which must equal that of its growth. */
   public ImageCopy(
-      Scheduler scheduler, DiskQueue disk, ImageClient source, ImageDirectory target, ImageDownload.Pace pace) {
+      Scheduler scheduler,
+      DiskQueue disk,
+      ImageClient source,
+      ImageDirectory target,
+      ImageDownload.Pace pace) {
     this.scheduler = scheduler;
     this.disk = disk;
     this.source = source;
@@ -57,8 +61,10 @@ public final class ImageCopy {
                   .exceptionally(this::fail);
               return captureEnd
                   .thenCompose(captured -> logRound)
-                  .thenCompose(copied -> source.fetchManifest(new ImageRequest.CompleteManifest(imageId)))
-                  .thenCompose(manifest -> disk.perform(() -> target.completeManifest(manifest, log)));
+                  .thenCompose(
+                      copied -> source.fetchManifest(new ImageRequest.CompleteManifest(imageId)))
+                  .thenCompose(
+                      manifest -> disk.perform(() -> target.completeManifest(manifest, log)));
             })
         .thenCompose(completed -> copyListedFiles());
   }
@@ -72,10 +78,14 @@ public final class ImageCopy {
     if (captureEnd.isDone()) {
       return;
     }
-    CompletableFuture<Boolean> round = copyLogFiles(log).thenCompose(copied -> copyNextLogFiles(log));
+    CompletableFuture<Boolean> round =
+        copyLogFiles(log).thenCompose(copied -> copyNextLogFiles(log));
     logRound = round;
     round
-        .thenAccept(hasCopied -> scheduler.schedule(hasCopied ? Duration.ZERO : LOG_POLL_INTERVAL, () -> copyLog(log)))
+        .thenAccept(
+            hasCopied ->
+                scheduler.schedule(
+                    hasCopied ? Duration.ZERO : LOG_POLL_INTERVAL, () -> copyLog(log)))
         .exceptionally(this::fail);
   }
 
@@ -83,7 +93,9 @@ public final class ImageCopy {
   private CompletableFuture<Boolean> copyNextLogFiles(ImageDirectory log) {
     ImageManifest manifest = log.getManifest();
     return source
-        .call(new ImageRequest.ListLog(imageId, manifest.files().size()), ImageResponse.LogFiles.class)
+        .call(
+            new ImageRequest.ListLog(imageId, manifest.files().size()),
+            ImageResponse.LogFiles.class)
         .thenCompose(
             reply -> {
               List<ImageFile> files = reply.files();
@@ -97,7 +109,12 @@ public final class ImageCopy {
 
   private CompletableFuture<Void> copyLogFiles(ImageDirectory log) {
     return ImageDownload.copyBlocks(
-        scheduler, disk, source, log, pace.withoutRateLimit(), blockIndex -> new ImageRequest.ReadLog(imageId, blockIndex));
+        scheduler,
+        disk,
+        source,
+        log,
+        pace.withoutRateLimit(),
+        blockIndex -> new ImageRequest.ReadLog(imageId, blockIndex));
   }
 
   private @Nullable Void fail(Throwable failure) {

@@ -1,7 +1,5 @@
 package io.lazyrep.core.backup;
 
-import java.util.List;
-import java.util.Arrays;
 import io.lazyrep.core.storage.CorruptFileException;
 import io.lazyrep.core.storage.RecordFiles;
 import java.io.IOException;
@@ -11,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -94,7 +94,8 @@ public final class ImageDirectory {
   /** Assumes that all blocks have the same size. */
   public long estimateDurableBytes() {
     State current = state;
-    double share = (double) current.progress().durableBlocks() / Math.max(1, current.layout().getBlockCount());
+    double share =
+        (double) current.progress().durableBlocks() / Math.max(1, current.layout().getBlockCount());
     return (long) (share * current.progress().manifest().getSizeBytes());
   }
 
@@ -119,8 +120,8 @@ public final class ImageDirectory {
   }
 
   /**
-   * Like {@link #extendManifest}, but takes the leading final files from {@code log} while both list
-   * the same ones, and deletes {@code log}. All blocks of both copies must be durable.
+   * Like {@link #extendManifest}, but takes the leading final files from {@code log} while both
+   * list the same ones, and deletes {@code log}. All blocks of both copies must be durable.
    */
   void completeManifest(ImageManifest manifest, ImageDirectory log) throws IOException {
     List<ImageFile> finalFiles = listAddedFiles(manifest);
@@ -138,7 +139,8 @@ public final class ImageDirectory {
     writeRange(
         directory.resolve(CHECKSUMS),
         getBlockCount() * Integer.BYTES,
-        readRange(log.directory.resolve(CHECKSUMS), 0, Math.toIntExact(blockCount * Integer.BYTES)));
+        readRange(
+            log.directory.resolve(CHECKSUMS), 0, Math.toIntExact(blockCount * Integer.BYTES)));
     createFiles(finalFiles);
     saveProgress(new Progress(manifest, getBlockCount() + blockCount));
     delete(log.directory);

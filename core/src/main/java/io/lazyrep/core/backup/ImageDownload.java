@@ -1,12 +1,12 @@
 package io.lazyrep.core.backup;
 
-import java.util.function.LongFunction;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.storage.DiskQueue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 
 /**
  * Copies the blocks that an {@link ImageDirectory} lacks, a fixed number at a time, so that the
@@ -53,7 +53,12 @@ public final class ImageDownload {
   private CompletableFuture<Void> lastSubmission = CompletableFuture.completedFuture(null);
 
   private ImageDownload(
-      Scheduler scheduler, DiskQueue disk, ImageClient source, ImageDirectory target, Pace pace, LongFunction<ImageRequest> readRequests) {
+      Scheduler scheduler,
+      DiskQueue disk,
+      ImageClient source,
+      ImageDirectory target,
+      Pace pace,
+      LongFunction<ImageRequest> readRequests) {
     this.readRequests = readRequests;
     this.scheduler = scheduler;
     this.disk = disk;
@@ -70,12 +75,23 @@ public final class ImageDownload {
   public static CompletableFuture<Void> copyBlocks(
       Scheduler scheduler, DiskQueue disk, ImageClient source, ImageDirectory target, Pace pace) {
     String imageId = target.getManifest().id();
-    return copyBlocks(scheduler, disk, source, target, pace, blockIndex -> new ImageRequest.Read(imageId, blockIndex));
+    return copyBlocks(
+        scheduler,
+        disk,
+        source,
+        target,
+        pace,
+        blockIndex -> new ImageRequest.Read(imageId, blockIndex));
   }
 
   /** {@code readRequests} creates the request for a block index. */
   static CompletableFuture<Void> copyBlocks(
-      Scheduler scheduler, DiskQueue disk, ImageClient source, ImageDirectory target, Pace pace, LongFunction<ImageRequest> readRequests) {
+      Scheduler scheduler,
+      DiskQueue disk,
+      ImageClient source,
+      ImageDirectory target,
+      Pace pace,
+      LongFunction<ImageRequest> readRequests) {
     ImageDownload download = new ImageDownload(scheduler, disk, source, target, pace, readRequests);
     download.requestBlocks();
     return download.result;
@@ -83,7 +99,10 @@ public final class ImageDownload {
 
   /** Returns text such as "12 of 300 MB". */
   public static String describeProgress(ImageDirectory target) {
-    return (target.estimateDurableBytes() >> 20) + " of " + (target.getManifest().getSizeBytes() >> 20) + " MB";
+    return (target.estimateDurableBytes() >> 20)
+        + " of "
+        + (target.getManifest().getSizeBytes() >> 20)
+        + " MB";
   }
 
   private void requestBlocks() {

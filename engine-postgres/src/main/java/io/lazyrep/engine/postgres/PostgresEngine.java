@@ -1,10 +1,5 @@
 package io.lazyrep.engine.postgres;
 
-import io.lazyrep.engine.postgres.backup.IndexScrubber;
-import java.util.HashSet;
-import io.lazyrep.core.storage.WorkerThread;
-import io.lazyrep.engine.postgres.backup.PageRecorder;
-import io.lazyrep.engine.postgres.backup.RestoredIndexes;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Credentials;
@@ -16,10 +11,14 @@ import io.lazyrep.core.execution.TableReference;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.execution.TreeMember;
 import io.lazyrep.core.storage.DiskQueue;
+import io.lazyrep.core.storage.WorkerThread;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.engine.postgres.apply.FailedCommitDescriber;
+import io.lazyrep.engine.postgres.backup.IndexScrubber;
+import io.lazyrep.engine.postgres.backup.PageRecorder;
 import io.lazyrep.engine.postgres.backup.PostgresImage;
+import io.lazyrep.engine.postgres.backup.RestoredIndexes;
 import io.lazyrep.engine.postgres.backup.TruncationCheck;
 import io.lazyrep.engine.postgres.capture.LargeContext;
 import io.lazyrep.engine.postgres.config.PostgresSettings;
@@ -33,7 +32,6 @@ import io.lazyrep.engine.postgres.server.BackendPriority;
 import io.lazyrep.engine.postgres.server.DatabaseServer;
 import io.lazyrep.engine.postgres.server.PostgresServer;
 import io.lazyrep.engine.postgres.server.PostmasterMonitor;
-import io.lazyrep.engine.postgres.server.RelationSizes;
 import io.lazyrep.engine.postgres.server.ReloadMonitor;
 import io.lazyrep.replica.engine.ChangeReport;
 import io.lazyrep.replica.engine.Engine;
@@ -46,6 +44,7 @@ import io.lazyrep.replica.engine.TransactionListener;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -205,25 +204,41 @@ public final class PostgresEngine implements Engine {
     }
     DiskQueue disk = new DiskQueue(serverThread, context.reactor());
     PageRecorder pageRecorder =
-        new PageRecorder(context.reactor(), connector, disk, new DiskQueue(scanThread, context.reactor()), context.directory());
+        new PageRecorder(
+            context.reactor(),
+            connector,
+            disk,
+            new DiskQueue(scanThread, context.reactor()),
+            context.directory());
     started.pageRecorder = pageRecorder;
     IndexScrubber indexScrubber =
-        new IndexScrubber(context.reactor(), connector, new DiskQueue(scrubThread, context.reactor()), context.directory(), corruptIndexPaths, context.failureHandler());
+        new IndexScrubber(
+            context.reactor(),
+            connector,
+            new DiskQueue(scrubThread, context.reactor()),
+            context.directory(),
+            corruptIndexPaths,
+            context.failureHandler());
     started.indexScrubber = indexScrubber;
     if (started.isClosed) {
       pageRecorder.close();
       indexScrubber.close();
     }
     return checkTableFiles(started, connector, disk)
-        .thenCompose(checked -> ReplicatedDatabase.open(connector, context.cluster(), context.metrics(), LargeContext.create(context)))
+        .thenCompose(
+            checked ->
+                ReplicatedDatabase.open(
+                    connector, context.cluster(), context.metrics(), LargeContext.create(context)))
         .thenCompose(
             database -> {
               started.database = database;
               database.getCloseFuture().thenAccept(failureHandler);
               return CollationCheck.checkDatabase(connector, context.cluster())
                   .thenCompose(
-                      checked -> RestoredIndexes.rebuildIndexes(connector, disk, context.directory()))
-.thenCompose(rebuilt -> pageRecorder.startRecording()).thenCompose(recorded -> indexScrubber.startScanning())
+                      checked ->
+                          RestoredIndexes.rebuildIndexes(connector, disk, context.directory()))
+                  .thenCompose(rebuilt -> pageRecorder.startRecording())
+                  .thenCompose(recorded -> indexScrubber.startScanning())
                   .thenCompose(
                       checked ->
                           TransactionExecutor.open(context, connector, database, failureHandler))
@@ -251,7 +266,8 @@ public final class PostgresEngine implements Engine {
             });
   }
 
-  private CompletableFuture<Void> checkTableFiles(Run started, Connector connector, DiskQueue disk) {
+  private CompletableFuture<Void> checkTableFiles(
+      Run started, Connector connector, DiskQueue disk) {
     Long redoLsn = server.getUncheckedRedoLsn();
     if (redoLsn == null) {
       return CompletableFuture.completedFuture(null);
@@ -372,7 +388,8 @@ public final class PostgresEngine implements Engine {
 
   @Override
   public CompletableFuture<Long> measureImageBytes() {
-    return new DiskQueue(serverThread, context.reactor()).supply(() -> PostgresImage.measureBaseBytes(context.directory()));
+    return new DiskQueue(serverThread, context.reactor())
+        .supply(() -> PostgresImage.measureBaseBytes(context.directory()));
   }
 
   @Override

@@ -181,7 +181,8 @@ class RowFallbackTest {
     PAIR.apply(PAIR.first, log);
     PAIR.apply(PAIR.second, log);
 
-    assertThat(PAIR.queryRows("SELECT ends_at::date FROM t ORDER BY 1")).containsExactly("2027-01-31", "2027-04-30");
+    assertThat(PAIR.queryRows("SELECT ends_at::date FROM t ORDER BY 1"))
+        .containsExactly("2027-01-31", "2027-04-30");
   }
 
   @ParameterizedTest

@@ -40,7 +40,8 @@ public final class TestPostgres implements AutoCloseable {
     this(directory, Map.of());
   }
 
-  public TestPostgres(Path directory, Map<String, String> settings) throws IOException, InterruptedException {
+  public TestPostgres(Path directory, Map<String, String> settings)
+      throws IOException, InterruptedException {
     server = new PostgresServer(createCluster(settings), directory);
     socket = server.start();
   }

@@ -107,7 +107,8 @@ public final class ImageService {
       if (request instanceof ImageRequest.Read read) {
         return runStep(read.imageId(), session -> session.readBlock(read.blockIndex(), readWorker));
       } else if (request instanceof ImageRequest.ReadLog read) {
-        return runStep(read.imageId(), session -> session.readLogBlock(read.blockIndex(), readWorker));
+        return runStep(
+            read.imageId(), session -> session.readLogBlock(read.blockIndex(), readWorker));
       } else if (request instanceof ImageRequest.ListLog list) {
         return runStep(list.imageId(), session -> session.listLogFiles(list.durableFileCount()));
       } else if (request instanceof ImageRequest.MeasureSize) {

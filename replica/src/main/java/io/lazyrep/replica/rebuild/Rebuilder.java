@@ -1,8 +1,7 @@
 package io.lazyrep.replica.rebuild;
 
-import io.lazyrep.replica.engine.RestoreMarker;
-import io.lazyrep.core.backup.ImageCopy;
 import io.lazyrep.core.backup.ImageClient;
+import io.lazyrep.core.backup.ImageCopy;
 import io.lazyrep.core.backup.ImageDirectory;
 import io.lazyrep.core.backup.ImageDownload;
 import io.lazyrep.core.backup.ImageManifest;
@@ -19,6 +18,7 @@ import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.storage.DiskQueue;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.replica.engine.Engine;
+import io.lazyrep.replica.engine.RestoreMarker;
 import io.lazyrep.replica.rebuild.SourceSelector.Backup;
 import io.lazyrep.replica.rebuild.SourceSelector.Peer;
 import io.lazyrep.replica.rebuild.SourceSelector.Source;
@@ -324,7 +324,9 @@ public final class Rebuilder {
           cause, () -> "copied " + ImageDownload.describeProgress(image) + " from " + sourceId);
       return new ImageCopy(reactor, disk, source, image, ImageDownload.Pace.UNLIMITED)
           .copyImage(
-              () -> captureImage(image.getManifest().id()).thenCompose(captured -> reportFailedReplay()))
+              () ->
+                  captureImage(image.getManifest().id())
+                      .thenCompose(captured -> reportFailedReplay()))
           .thenCompose(ignored -> source.call(new ImageRequest.Close(image.getManifest().id())))
           .thenApply(
               ignored -> {
@@ -336,7 +338,9 @@ public final class Rebuilder {
     }
 
     private CompletableFuture<Void> reportFailedReplay() {
-      return selector.hasReplayFailed() ? listener.reportFailedReplay() : CompletableFuture.completedFuture(null);
+      return selector.hasReplayFailed()
+          ? listener.reportFailedReplay()
+          : CompletableFuture.completedFuture(null);
     }
 
     /** Closes an image that fails its comparison, so that its copy is not resumed. */

@@ -1,6 +1,5 @@
 package io.lazyrep.system.backups;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.EngineKind;
@@ -84,7 +83,12 @@ class BackupTest {
       VerifyCommandTest.changeRow(cluster);
       cluster.waitUntilUp();
       assertThat(cluster.compareReplicas().isIdentical()).isFalse();
-      waitForTruncation(cluster);
+      // A slow replica is no witness, but it has its turn as the source.
+      for (int count = 0;
+          count < 3 && !cluster.readLog("certifier-1").contains("replicas differ");
+          count++) {
+        waitForTruncation(cluster, "padding_" + count);
+      }
       cluster.waitUntilUp();
       cluster.assertReplicasIdentical();
       try (Connection connection = cluster.connect()) {
@@ -138,14 +142,19 @@ class BackupTest {
         .set("certifier.snapshot_interval_kb", 256);
   }
 
-  /** Writes to a table of its own until no certifier holds the version that is committed now. */
   private static void waitForTruncation(TestCluster cluster) {
+    waitForTruncation(cluster, "padding");
+  }
+
+  /** Writes to a new {@code table} until no certifier holds the version that is committed now. */
+  private static void waitForTruncation(TestCluster cluster, String table) {
     try (Connection connection = cluster.connect()) {
-      Sql.execute(connection, "CREATE TABLE padding (id integer PRIMARY KEY, content text)");
+      Sql.execute(connection, "CREATE TABLE " + table + " (id integer PRIMARY KEY, content text)");
       long version = cluster.getClient().requestCommittedVersion().join();
       for (int id = 0; id < 25; id++) {
         Sql.execute(
-            connection, "INSERT INTO padding VALUES (%d, '%s')".formatted(id, "x".repeat(100_000)));
+            connection,
+            "INSERT INTO %s VALUES (%d, '%s')".formatted(table, id, "x".repeat(100_000)));
       }
       for (NodeConfig certifier : cluster.getConfig().getNodes(Role.CERTIFIER)) {
         Path directory = certifier.dataDirectory().resolve("writesets");

@@ -1,53 +1,63 @@
 package io.lazyrep.system.backups;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.EngineKind;
-import io.lazyrep.core.config.NodeConfig;
-import io.lazyrep.core.config.Role;
-import io.lazyrep.system.operations.VerifyCommandTest;
-import io.lazyrep.system.support.BackgroundOnSale;
-import io.lazyrep.system.support.Sql;
 import io.lazyrep.system.support.TestCluster;
-import java.nio.file.Path;
-import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Arrays;
-import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** Base backups on a low disk, and the health while they fail. */
 class LowDiskBackupTest {
   @Test
   void lowDiskStillTakesTheBackupThatFreesIt() throws SQLException {
-    try (TestCluster cluster = TestCluster.builder(EngineKind.POSTGRES).replicas(1).certifiers(1).dispatchers(1).start()) {
-      cluster.execute("CREATE TABLE notes (id integer PRIMARY KEY)", "INSERT INTO notes VALUES (1)");
+    try (TestCluster cluster =
+        TestCluster.builder(EngineKind.POSTGRES).replicas(1).certifiers(1).dispatchers(1).start()) {
+      cluster.execute(
+          "CREATE TABLE notes (id integer PRIMARY KEY)", "INSERT INTO notes VALUES (1)");
       cluster.kill("certifier-1");
-      cluster.runOnDirectory("cluster", "up", "--set=certifier.min_free_disk_mb=" + Integer.MAX_VALUE).requireSuccess();
+      cluster
+          .runOnDirectory("cluster", "up", "--set=certifier.min_free_disk_mb=" + Integer.MAX_VALUE)
+          .requireSuccess();
 
-      cluster.waitUntil("a backup is logged", () -> BackupTest.readGauge(cluster, "certifier-1", "lazyrep_certifier_retained_version") > 1);
+      cluster.waitUntil(
+          "a backup is logged",
+          () ->
+              BackupTest.readGauge(cluster, "certifier-1", "lazyrep_certifier_retained_version")
+                  > 1);
       cluster.waitUntil(
           "the replica has reported the size of the next backup",
-          () -> BackupTest.readGauge(cluster, "certifier-1", "lazyrep_certifier_next_backup_bytes") > 10 << 20);
+          () ->
+              BackupTest.readGauge(cluster, "certifier-1", "lazyrep_certifier_next_backup_bytes")
+                  > 10 << 20);
     }
   }
 
   @Test
   void healthReportsFailedBackupUntilNextOne() throws SQLException {
     try (TestCluster cluster =
-        TestCluster.builder(EngineKind.EMBEDDED).replicas(2).certifiers(1).dispatchers(1).set("backup.interval_kb", 8).start()) {
+        TestCluster.builder(EngineKind.EMBEDDED)
+            .replicas(2)
+            .certifiers(1)
+            .dispatchers(1)
+            .set("backup.interval_kb", 8)
+            .start()) {
       cluster.execute("CREATE TABLE notes (note text)");
       cluster.kill("replica-2");
       cluster.waitUntil("a write commits", () -> insertLongNote(cluster));
       cluster.waitUntil(
           "the failure is reported",
-          () -> cluster.getStatus().toJson().path("problems").toString().contains("The last base backup has failed"));
+          () ->
+              cluster
+                  .getStatus()
+                  .toJson()
+                  .path("problems")
+                  .toString()
+                  .contains("The last base backup has failed"));
 
       cluster.startNode("replica-2");
-      cluster.waitUntil("health is ok", () -> cluster.getStatus().toJson().path("health").asText().equals("ok"));
+      cluster.waitUntil(
+          "health is ok", () -> cluster.getStatus().toJson().path("health").asText().equals("ok"));
       assertThat(cluster.readLog("certifier-1")).contains("stored backup");
     }
   }

@@ -156,7 +156,12 @@ final class Prober {
     VoterState voter = storage.getVoter();
     EntryId lastId = storage.getLastId();
     return new NodeReport(
-        storage.isConfirmed(), false, voter.term(), lastId, voter.getLostId(lastId), rule.getIncarnation());
+        storage.isConfirmed(),
+        false,
+        voter.term(),
+        lastId,
+        voter.getLostId(lastId),
+        rule.getIncarnation());
   }
 
   private void sendProbes(PeerRequest request, BiConsumer<String, PeerResponse> onResponse) {

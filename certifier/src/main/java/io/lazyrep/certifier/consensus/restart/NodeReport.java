@@ -11,7 +11,12 @@ import io.lazyrep.core.certification.message.Terms;
  * @param incarnation random, and constant until the node restarts
  */
 public record NodeReport(
-    boolean isConfirmed, boolean isLeader, long term, EntryId lastId, EntryId lostId, long incarnation) {
+    boolean isConfirmed,
+    boolean isLeader,
+    long term,
+    EntryId lastId,
+    EntryId lostId,
+    long incarnation) {
   /**
    * Whether the node is unconfirmed, and has the first term of a history after an accepted loss.
    */

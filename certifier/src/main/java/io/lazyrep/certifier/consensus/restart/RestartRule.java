@@ -172,8 +172,11 @@ public final class RestartRule {
             .filter(term -> Terms.getElectionCount(term) > 0)
             .reduce(longestId.term(), Math::max);
     long minimumTerm =
-        reports.stream().mapToLong(NodeReport::term).reduce(Terms.getFirstTermOfNextHistory(lastElectionTerm), Math::max);
-    return Terms.getFirstTermOfTaggedHistory(minimumTerm, reports.stream().mapToLong(NodeReport::incarnation).sum());
+        reports.stream()
+            .mapToLong(NodeReport::term)
+            .reduce(Terms.getFirstTermOfNextHistory(lastElectionTerm), Math::max);
+    return Terms.getFirstTermOfTaggedHistory(
+        minimumTerm, reports.stream().mapToLong(NodeReport::incarnation).sum());
   }
 
   private static Floor computeMaximum(Collection<NodeReport> reports, Floor initial) {

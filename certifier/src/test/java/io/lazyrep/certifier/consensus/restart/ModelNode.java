@@ -204,7 +204,8 @@ final class ModelNode {
         isLeader || defect == RuleDefect.NO_LEADER_REPLY,
         getTerm(),
         getLastId(defect == RuleDefect.DURABLE_LEADER_REPORT ? machine.log : log),
-        getLostId(), 0);
+        getLostId(),
+        0);
   }
 
   private void handleProbeReply(String peerId, Probe probe, NodeReport report) {

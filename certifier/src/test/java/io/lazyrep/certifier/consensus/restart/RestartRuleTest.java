@@ -153,7 +153,8 @@ class RestartRuleTest {
         new NodeReport(true, false, survivorTerm, new EntryId(survivorTerm, 7), EntryId.ZERO, 0);
     NodeReport peer =
         new NodeReport(isPeerConfirmed, false, formattedTerm, EntryId.ZERO, EntryId.ZERO, 0);
-    NodeReport local = new NodeReport(false, false, formattedTerm, EntryId.ZERO, EntryId.ZERO, incarnation);
+    NodeReport local =
+        new NodeReport(false, false, formattedTerm, EntryId.ZERO, EntryId.ZERO, incarnation);
     Floor floor = null;
     for (int round = 0; round < 2; round++) {
       rule.onProbeReply("a", rule.createProbe(), survivor);

@@ -290,7 +290,9 @@ final class CertifierLinks implements AutoCloseable {
    * the delayed announcement of an earlier history's leader from ending this one.
    */
   private boolean isSuccessorHistory(long term) {
-    return !hasLeaderContact && term != CertifierResponse.Leadership.NO_TERM && Terms.getHistoryId(term) != getHistoryId();
+    return !hasLeaderContact
+        && term != CertifierResponse.Leadership.NO_TERM
+        && Terms.getHistoryId(term) != getHistoryId();
   }
 
   private void adoptLeader(Peer peer, long term) {

@@ -2,9 +2,9 @@ package io.lazyrep.core.certification.message;
 
 /**
  * The two parts of a Raft term. The high bits identify the history: the order of commits in which a
- * version has one meaning. A cluster starts in history 0, and moves to one above those
- * of the remaining certifiers when an operator accepts a loss of commits. Raft then spreads that id
- * as it does any higher term.
+ * version has one meaning. A cluster starts in history 0, and moves to one above those of the
+ * remaining certifiers when an operator accepts a loss of commits. Raft then spreads that id as it
+ * does any higher term.
  */
 public final class Terms {
   private static final int ELECTION_BITS = 30;

@@ -293,11 +293,13 @@ record RowStatements(
                     condition,
                     encodeFields(table, inputFields, field -> "k." + quoteColumn(table, field)),
                     encodeFields(table, inputFields, field -> "u.c" + field))),
-        "(SELECT min(k.ctid) FROM ONLY %s k WHERE %s HAVING count(*) = 1)".formatted(table.name().toSql(), condition),
+        "(SELECT min(k.ctid) FROM ONLY %s k WHERE %s HAVING count(*) = 1)"
+            .formatted(table.name().toSql(), condition),
         "lazyrep_internal.find_row_in_any_time_zone(%s, ARRAY[%s], ROW(%s))"
             .formatted(
                 SqlText.quoteLiteral(table.name().toSql()),
-                joinFields(keyFields, field -> SqlText.quoteLiteral(table.columns().get(field).name())),
+                joinFields(
+                    keyFields, field -> SqlText.quoteLiteral(table.columns().get(field).name())),
                 joinFields(keyFields, field -> "u.c" + field)));
   }
 

@@ -8,7 +8,6 @@ import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.connection.Row;
-import io.lazyrep.engine.postgres.server.PostgresServer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -36,7 +35,8 @@ final class ImageWal {
   private static final String SLOT_NAME = "concat('lazyrep_image_', pg_backend_pid())::name";
 
   private static final String CREATE_SLOT =
-      "SELECT (lsn - '0/0')::int8 FROM pg_create_physical_replication_slot(%s, true, true)".formatted(SLOT_NAME);
+      "SELECT (lsn - '0/0')::int8 FROM pg_create_physical_replication_slot(%s, true, true)"
+          .formatted(SLOT_NAME);
 
   /** The server keeps max_wal_size also without a slot. */
   private static final String MEASURE_WAL =
@@ -72,7 +72,12 @@ final class ImageWal {
   private volatile @Nullable Throwable releaseCause;
 
   private ImageWal(
-      BackendConnection connection, ScheduledExecutorService eventLoop, DiskQueue disk, WalFiles files, long maxBytes, long slotLsn) {
+      BackendConnection connection,
+      ScheduledExecutorService eventLoop,
+      DiskQueue disk,
+      WalFiles files,
+      long maxBytes,
+      long slotLsn) {
     this.connection = connection;
     this.eventLoop = eventLoop;
     this.disk = disk;
@@ -87,14 +92,24 @@ final class ImageWal {
    * Retains at most {@code maxBytes}, and at most as much as remains free on the disk. {@code
    * directory} is the engine's.
    */
-  static CompletableFuture<ImageWal> reserveWal(Connector connector, DiskQueue disk, Path directory, long maxBytes) {
+  static CompletableFuture<ImageWal> reserveWal(
+      Connector connector, DiskQueue disk, Path directory, long maxBytes) {
     return connector
         .connectAsSuperuser(Map.of("synchronous_commit", "local"))
         .thenCompose(
             connection ->
                 connection
                     .query(CREATE_SLOT)
-                    .thenCombine(WalFiles.describeFiles(connection, directory), (slot, files) -> new ImageWal(connection, connector.getEventLoop(), disk, files, maxBytes, slot.getOnlyRow().getLong(0)))
+                    .thenCombine(
+                        WalFiles.describeFiles(connection, directory),
+                        (slot, files) ->
+                            new ImageWal(
+                                connection,
+                                connector.getEventLoop(),
+                                disk,
+                                files,
+                                maxBytes,
+                                slot.getOnlyRow().getLong(0)))
                     .whenComplete(
                         (wal, failure) -> {
                           if (failure != null) {
@@ -121,7 +136,8 @@ final class ImageWal {
                 .thenCompose(released -> connection.query(MEASURE_WAL))
                 .thenCompose(
                     sizes ->
-                        files.getSegmentIndex(sizes.getOnlyRow().getLong(0)) > files.getSegmentIndex(verifiedLsn)
+                        files.getSegmentIndex(sizes.getOnlyRow().getLong(0))
+                                > files.getSegmentIndex(verifiedLsn)
                             ? verifyNewRecords()
                             : CompletableFuture.completedFuture(null))
                 .thenApply(verified -> List.copyOf(completeSegments)));
@@ -135,7 +151,11 @@ final class ImageWal {
                 .thenCompose(verified -> readLastSegment())
                 .thenApply(
                     read ->
-                        List.copyOf(completeSegments.subList(0, Math.toIntExact(files.getSegmentIndex(capturedLsn) - firstSegmentIndex)))));
+                        List.copyOf(
+                            completeSegments.subList(
+                                0,
+                                Math.toIntExact(
+                                    files.getSegmentIndex(capturedLsn) - firstSegmentIndex)))));
   }
 
   /** Available after {@link #listCapturedSegments}. */
@@ -150,7 +170,8 @@ final class ImageWal {
             .thenCompose(ended -> step.get())
             .exceptionallyCompose(
                 failure ->
-                    disk.perform(this::requireRetained).thenCompose(retained -> CompletableFuture.failedFuture(failure)));
+                    disk.perform(this::requireRetained)
+                        .thenCompose(retained -> CompletableFuture.failedFuture(failure)));
     lastStep = result;
     return result;
   }
@@ -161,12 +182,15 @@ final class ImageWal {
     if (lsn <= retainedLsn) {
       return CompletableFuture.completedFuture(null);
     }
-    return (capturedLsn != 0 && capturedLsn < lsn ? readLastSegment() : CompletableFuture.completedFuture(null))
+    return (capturedLsn != 0 && capturedLsn < lsn
+            ? readLastSegment()
+            : CompletableFuture.completedFuture(null))
         .thenCompose(
             read -> {
               retainedLsn = lsn;
               return connection.query(
-                  "SELECT 1 FROM pg_replication_slot_advance(%s, $1::pg_lsn)".formatted(SLOT_NAME), WalFiles.formatLsn(lsn));
+                  "SELECT 1 FROM pg_replication_slot_advance(%s, $1::pg_lsn)".formatted(SLOT_NAME),
+                  WalFiles.formatLsn(lsn));
             });
   }
 
@@ -193,19 +217,26 @@ final class ImageWal {
                           reader = process;
                           return process.onExit();
                         })
-                    .thenComposeAsync(process -> disk.perform(() -> WalFiles.requireSuccess(process, "the WAL of the image")), disk.loop())
+                    .thenComposeAsync(
+                        process ->
+                            disk.perform(
+                                () -> WalFiles.requireSuccess(process, "the WAL of the image")),
+                        disk.loop())
                     .thenRun(() -> addVerifiedSegments(endLsn)));
   }
 
   private void addVerifiedSegments(long endLsn) {
     verifiedLsn = endLsn;
-    for (long index = firstSegmentIndex + completeSegments.size(); index < files.getSegmentIndex(endLsn); index++) {
+    for (long index = firstSegmentIndex + completeSegments.size();
+        index < files.getSegmentIndex(endLsn);
+        index++) {
       completeSegments.add(describeSegment(index));
     }
   }
 
   private ImageFile describeSegment(long segmentIndex) {
-    return new ImageFile(WalFiles.PATH_PREFIX + files.formatName(segmentIndex), false, files.segmentBytes());
+    return new ImageFile(
+        WalFiles.PATH_PREFIX + files.formatName(segmentIndex), false, files.segmentBytes());
   }
 
   /** Blocks. Recycling renames a segment, so one that still exists after the read was intact. */
@@ -255,7 +286,8 @@ final class ImageWal {
 
   /** Blocks. */
   private void checkSize(Row sizes) {
-    long limitBytes = Math.max(sizes.getLong(1), Math.min(maxBytes, files.directory().toFile().getUsableSpace()));
+    long limitBytes =
+        Math.max(sizes.getLong(1), Math.min(maxBytes, files.directory().toFile().getUsableSpace()));
     if (sizes.getLong(0) - retainedLsn > limitBytes) {
       throw new IllegalStateException(
           "the receiver lacks over %d MB of it, the limit from the free disk space and %s"

@@ -3,13 +3,11 @@ package io.lazyrep.engine.postgres.backup;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 
 /**
  * Reads the numbers of the pages that one page of an index refers to, for the access methods that
- * amcheck does not cover. PostgreSQL initializes a page
- * before it stores such a link. The layouts are part of its on-disk format, which is the same in
- * versions 15 to 18.
+ * amcheck does not cover. PostgreSQL initializes a page before it stores such a link. The layouts
+ * are part of its on-disk format, which is the same in versions 15 to 18.
  */
 final class IndexLinks {
   private static final int HEADER_BYTES = 24;

@@ -55,11 +55,17 @@ public final class IndexScrubber {
 
   /**
    * @param directory the engine's
-   * @param corruptPaths the index files that earlier runs have found corrupt, to which this one adds
+   * @param corruptPaths the index files that earlier runs have found corrupt, to which this one
+   *     adds
    * @param failureHandler gets an {@link EngineCorruptionException} if REINDEX has not helped
    */
   public IndexScrubber(
-      Scheduler scheduler, Connector connector, DiskQueue disk, Path directory, Set<String> corruptPaths, Consumer<Throwable> failureHandler) {
+      Scheduler scheduler,
+      Connector connector,
+      DiskQueue disk,
+      Path directory,
+      Set<String> corruptPaths,
+      Consumer<Throwable> failureHandler) {
     this.scheduler = scheduler;
     this.connector = connector;
     this.disk = disk;
@@ -111,7 +117,8 @@ public final class IndexScrubber {
         () -> {
           start.complete(null);
           long pauseNanos = PAUSE_FACTOR * (scheduler.getNanoTime() - startNanoTime);
-          scheduler.schedule(Duration.ofNanos(Math.max(MIN_PAUSE.toNanos(), pauseNanos)), this::scanIndexes);
+          scheduler.schedule(
+              Duration.ofNanos(Math.max(MIN_PAUSE.toNanos(), pauseNanos)), this::scanIndexes);
         };
     Futures.continueOn(
         scheduler,
@@ -121,7 +128,10 @@ public final class IndexScrubber {
             connection ->
                 connection
                     .query(LIST_INDEXES)
-                    .thenCompose(indexes -> Futures.forEachInOrder(indexes.rows(), index -> scanIndex(connection, index)))),
+                    .thenCompose(
+                        indexes ->
+                            Futures.forEachInOrder(
+                                indexes.rows(), index -> scanIndex(connection, index)))),
         scheduleNextScan,
         failure -> scheduleNextScan.run());
   }
@@ -150,7 +160,8 @@ public final class IndexScrubber {
       failureHandler.accept(cause);
     } else {
       Throwable restartCause =
-          new IllegalStateException("index %s must be rebuilt: %s".formatted(index.getString(1), cause.getMessage()));
+          new IllegalStateException(
+              "index %s must be rebuilt: %s".formatted(index.getString(1), cause.getMessage()));
       if (!start.completeExceptionally(restartCause)) {
         failureHandler.accept(restartCause);
       }

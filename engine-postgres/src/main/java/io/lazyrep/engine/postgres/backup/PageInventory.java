@@ -52,9 +52,11 @@ public record PageInventory(long redoLsn, Map<String, byte[]> pagesByPath) {
 
   /**
    * Returns the inventory for the completed checkpoint at {@code newRedoLsn}. It reads the changed
-   * pages at the end of each segment, and at most {@code maxReadCount} of those that are not listed.
+   * pages at the end of each segment, and at most {@code maxReadCount} of those that are not
+   * listed.
    */
-  PageInventory scanFiles(Path directory, long newRedoLsn, int pageBytes, int maxReadCount, BooleanSupplier isCancelled)
+  PageInventory scanFiles(
+      Path directory, long newRedoLsn, int pageBytes, int maxReadCount, BooleanSupplier isCancelled)
       throws IOException {
     Path data = directory.resolve(PostgresServer.DATA);
     Map<String, byte[]> newPagesByPath = new TreeMap<>();

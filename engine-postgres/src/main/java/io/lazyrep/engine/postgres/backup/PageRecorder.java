@@ -49,10 +49,16 @@ public final class PageRecorder {
   private volatile boolean isClosed;
 
   /**
-   * @param serverQueue also stops the server, so no write follows the replacement of {@code directory}
+   * @param serverQueue also stops the server, so no write follows the replacement of {@code
+   *     directory}
    * @param scanQueue can be busy for minutes
    */
-  public PageRecorder(Scheduler scheduler, Connector connector, DiskQueue serverQueue, DiskQueue scanQueue, Path directory) {
+  public PageRecorder(
+      Scheduler scheduler,
+      Connector connector,
+      DiskQueue serverQueue,
+      DiskQueue scanQueue,
+      Path directory) {
     this.scheduler = scheduler;
     this.connector = connector;
     this.serverQueue = serverQueue;
@@ -110,7 +116,8 @@ public final class PageRecorder {
   private CompletableFuture<Void> recordPages(long redoLsn, int maxReadCount) {
     PageInventory previous = inventory;
     return scanQueue
-        .supply(() -> previous.scanFiles(directory, redoLsn, pageBytes, maxReadCount, () -> isClosed))
+        .supply(
+            () -> previous.scanFiles(directory, redoLsn, pageBytes, maxReadCount, () -> isClosed))
         .thenCompose(
             scanned -> {
               inventory = scanned;
@@ -121,10 +128,15 @@ public final class PageRecorder {
             failure ->
                 changeFile(
                     () -> {
-                      LOG.warn("a start before the next checkpoint cannot check the table files", failure);
+                      LOG.warn(
+                          "a start before the next checkpoint cannot check the table files",
+                          failure);
                       PageInventory.deleteFile(directory);
                     }))
-        .thenCompose(stored -> useConnection(connection -> connection.query(ADVANCE_SLOT, WalFiles.formatLsn(redoLsn))))
+        .thenCompose(
+            stored ->
+                useConnection(
+                    connection -> connection.query(ADVANCE_SLOT, WalFiles.formatLsn(redoLsn))))
         .thenRun(() -> {});
   }
 
@@ -138,7 +150,8 @@ public final class PageRecorder {
         });
   }
 
-  private <T> CompletableFuture<T> useConnection(Function<BackendConnection, CompletableFuture<T>> action) {
+  private <T> CompletableFuture<T> useConnection(
+      Function<BackendConnection, CompletableFuture<T>> action) {
     return connector.useSuperuserConnection(Map.of(), action);
   }
 }

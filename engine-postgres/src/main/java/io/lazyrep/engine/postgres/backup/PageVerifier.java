@@ -1,12 +1,8 @@
 package io.lazyrep.engine.postgres.backup;
 
-import java.util.function.BooleanSupplier;
-import io.lazyrep.core.storage.RecordFiles;
-import java.nio.file.NoSuchFileException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.storage.DiskQueue;
+import io.lazyrep.core.storage.RecordFiles;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.QueryResult;
@@ -17,6 +13,9 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -24,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -112,7 +112,8 @@ final class PageVerifier {
       BackendConnection connection, Path directory, long startLsn) {
     return connection
         .query(READ_FORMAT)
-        .thenApply(result -> new PageVerifier(connection, directory, startLsn, result.getOnlyRow()));
+        .thenApply(
+            result -> new PageVerifier(connection, directory, startLsn, result.getOnlyRow()));
   }
 
   /**
@@ -272,7 +273,8 @@ final class PageVerifier {
 
   private byte[] readStoredPage(String relationPath, long pageNumber) throws IOException {
     long segmentIndex = pageNumber / segmentPages;
-    String path = PostgresServer.DATA + "/" + relationPath + (segmentIndex == 0 ? "" : "." + segmentIndex);
+    String path =
+        PostgresServer.DATA + "/" + relationPath + (segmentIndex == 0 ? "" : "." + segmentIndex);
     return readRange(path, pageNumber % segmentPages * pageBytes, pageBytes);
   }
 

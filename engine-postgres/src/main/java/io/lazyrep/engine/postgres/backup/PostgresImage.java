@@ -1,21 +1,14 @@
 package io.lazyrep.engine.postgres.backup;
 
-import io.lazyrep.engine.postgres.server.ControlFile;
 import io.lazyrep.core.backup.ImageFile;
 import io.lazyrep.core.storage.DiskQueue;
-import io.lazyrep.core.storage.RecordFiles;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
-import io.lazyrep.engine.postgres.connection.Row;
+import io.lazyrep.engine.postgres.server.ControlFile;
 import io.lazyrep.engine.postgres.server.PostgresServer;
 import io.lazyrep.replica.engine.EngineImage;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +49,8 @@ public final class PostgresImage implements EngineImage {
   }
 
   /**
-   * {@code directory} is the engine's. The image fails once the WAL that has not been copied exceeds {@code maxWalBytes}.
+   * {@code directory} is the engine's. The image fails once the WAL that has not been copied
+   * exceeds {@code maxWalBytes}.
    */
   public static CompletableFuture<EngineImage> open(
       Connector connector, Path directory, DiskQueue disk, long maxWalBytes) {
@@ -72,14 +65,15 @@ public final class PostgresImage implements EngineImage {
                             wal.close();
                           }
                         })
-                    .thenApply(
-                        connection -> new PostgresImage(directory, disk, connection, wal)))
+                    .thenApply(connection -> new PostgresImage(directory, disk, connection, wal)))
         .thenCompose(PostgresImage::startBackup);
   }
 
   /** Blocks. Returns the size of the base files of an image that is opened now. */
   public static long measureBaseBytes(Path directory) throws IOException {
-    return DataFiles.listFiles(directory, directory.resolve(DATA)).stream().mapToLong(ImageFile::sizeBytes).sum();
+    return DataFiles.listFiles(directory, directory.resolve(DATA)).stream()
+        .mapToLong(ImageFile::sizeBytes)
+        .sum();
   }
 
   private CompletableFuture<EngineImage> startBackup() {
@@ -119,7 +113,11 @@ public final class PostgresImage implements EngineImage {
         .checkCachedPages(disk)
         .thenCompose(checked -> verifier.checkZeroPages(disk))
         .thenCompose(
-            checked -> disk.perform(() -> memoryFiles.put(CONTROL_FILE, ControlFile.readContent(directory.resolve(DATA)))))
+            checked ->
+                disk.perform(
+                    () ->
+                        memoryFiles.put(
+                            CONTROL_FILE, ControlFile.readContent(directory.resolve(DATA)))))
         .thenCompose(
             ignored ->
                 connection.query("SELECT labelfile FROM pg_backup_stop(wait_for_archive => false)"))
@@ -147,7 +145,8 @@ public final class PostgresImage implements EngineImage {
         .thenApply(
             segments -> {
               List<ImageFile> files = new ArrayList<>(segments);
-              memoryFiles.forEach((path, bytes) -> files.add(new ImageFile(path, false, bytes.length)));
+              memoryFiles.forEach(
+                  (path, bytes) -> files.add(new ImageFile(path, false, bytes.length)));
               ImageWal.LastSegment last = wal.getLastSegment();
               files.add(last.file());
               memoryFiles.put(last.file().path(), last.prefix());

@@ -10,8 +10,8 @@ import io.lazyrep.engine.postgres.schema.SessionSettings;
 import io.lazyrep.replica.engine.RestoreMarker;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -48,15 +48,19 @@ public final class RestoredIndexes {
   }
 
   /**
-   * Does nothing unless {@code directory} has a {@link RestoreMarker}. No session may write meanwhile, and the
-   * collation versions must have been checked.
+   * Does nothing unless {@code directory} has a {@link RestoreMarker}. No session may write
+   * meanwhile, and the collation versions must have been checked.
    */
-  public static CompletableFuture<Void> rebuildIndexes(Connector connector, DiskQueue disk, Path directory) {
+  public static CompletableFuture<Void> rebuildIndexes(
+      Connector connector, DiskQueue disk, Path directory) {
     return disk.supply(() -> RestoreMarker.isMarked(directory))
         .thenCompose(
             isMarked ->
                 isMarked
-                    ? new RestoredIndexes(connector).rebuildAll().thenCompose(rebuilt -> disk.perform(() -> RestoreMarker.deleteMarker(directory)))
+                    ? new RestoredIndexes(connector)
+                        .rebuildAll()
+                        .thenCompose(
+                            rebuilt -> disk.perform(() -> RestoreMarker.deleteMarker(directory)))
                     : CompletableFuture.completedFuture(null));
   }
 
@@ -66,7 +70,8 @@ public final class RestoredIndexes {
     int connectionCount = Math.min(MAX_CONNECTIONS, Runtime.getRuntime().availableProcessors());
     return rebuildTables(true, 1)
         .thenCompose(rebuilt -> rebuildTables(false, connectionCount))
-        .thenCompose(rebuilt -> useConnection(connection -> connection.executeScript("CHECKPOINT")));
+        .thenCompose(
+            rebuilt -> useConnection(connection -> connection.executeScript("CHECKPOINT")));
   }
 
   private CompletableFuture<Void> rebuildTables(boolean isSystem, int connectionCount) {
@@ -86,11 +91,16 @@ public final class RestoredIndexes {
         indexes.stream()
             .collect(
                 Collectors.groupingBy(
-                    row -> row.getString(0), LinkedHashMap::new, Collectors.mapping(row -> row.getString(1), Collectors.toList())))
+                    row -> row.getString(0),
+                    LinkedHashMap::new,
+                    Collectors.mapping(row -> row.getString(1), Collectors.toList())))
             .values());
   }
 
-  /** Takes those of {@code tables} that no other worker has taken. The functions of an index run as its table's owner, and can use unqualified names. */
+  /**
+   * Takes those of {@code tables} that no other worker has taken. The functions of an index run as
+   * its table's owner, and can use unqualified names.
+   */
   static CompletableFuture<Void> runWorker(BackendConnection connection, Set<List<String>> tables) {
     return connection
         .executeScript("SET search_path = public, pg_temp; SET maintenance_work_mem = '256MB'")
@@ -116,14 +126,18 @@ public final class RestoredIndexes {
               if (Futures.unwrap(failure) instanceof PostgresException error
                   && !error.isConnectionFailure()
                   && !TRANSIENT_ERROR_CLASSES.contains(error.getSqlState().substring(0, 2))) {
-                LOG.warn("index {} is kept as in the backup, because REINDEX fails: {}", name, error.getMessage());
+                LOG.warn(
+                    "index {} is kept as in the backup, because REINDEX fails: {}",
+                    name,
+                    error.getMessage());
                 return false;
               }
               throw new CompletionException(Futures.unwrap(failure));
             });
   }
 
-  private <T> CompletableFuture<T> useConnection(Function<BackendConnection, CompletableFuture<T>> action) {
+  private <T> CompletableFuture<T> useConnection(
+      Function<BackendConnection, CompletableFuture<T>> action) {
     return connector.useSuperuserConnection(SessionSettings.createAgentSettings(), action);
   }
 }

@@ -9,8 +9,8 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the initialized pages of one segment file of a relation, by their LSN. The server may change
- * or delete the file meanwhile. The methods block.
+ * Finds the initialized pages of one segment file of a relation, by their LSN. The server may
+ * change or delete the file meanwhile. The methods block.
  */
 final class SegmentPages implements AutoCloseable {
   private final @Nullable FileChannel file;
@@ -40,7 +40,9 @@ final class SegmentPages implements AutoCloseable {
    */
   BitSet findMissingPages(BitSet expectedPages, long redoLsn) throws IOException {
     BitSet missingPages = new BitSet();
-    for (int index = expectedPages.length() - 1; index >= 0; index = expectedPages.previousSetBit(index - 1)) {
+    for (int index = expectedPages.length() - 1;
+        index >= 0;
+        index = expectedPages.previousSetBit(index - 1)) {
       long lsn = readLsn(index);
       if (lsn == 0) {
         missingPages.set(index);
@@ -51,7 +53,10 @@ final class SegmentPages implements AutoCloseable {
     return missingPages;
   }
 
-  /** Reads the last {@code maxReadCount} pages that are not in {@code pages}, and adds the initialized ones. */
+  /**
+   * Reads the last {@code maxReadCount} pages that are not in {@code pages}, and adds the
+   * initialized ones.
+   */
   void addInitializedPages(BitSet pages, int maxReadCount) throws IOException {
     int index = pages.previousClearBit(pageCount - 1);
     for (int readCount = 0; readCount < maxReadCount && index >= 0; readCount++) {

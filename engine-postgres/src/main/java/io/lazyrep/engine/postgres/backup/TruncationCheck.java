@@ -43,13 +43,16 @@ public final class TruncationCheck {
   private static final List<String> TRUNCATION_RECORDS = List.of("--rmgr=Storage");
 
   /** A rewrite logs its pages as full-page images. */
-  private static final List<String> PAGE_RECORDS = List.of("--rmgr=Storage", "--rmgr=Heap", "--rmgr=Heap2", "--rmgr=XLOG");
+  private static final List<String> PAGE_RECORDS =
+      List.of("--rmgr=Storage", "--rmgr=Heap", "--rmgr=Heap2", "--rmgr=XLOG");
 
   /** {@code pg_waldump} names any other fork than the main one. */
-  private static final Pattern PAGE_REFERENCE = Pattern.compile("blkref #\\d+: rel \\d+/(\\d+/\\d+) blk (\\d+)");
+  private static final Pattern PAGE_REFERENCE =
+      Pattern.compile("blkref #\\d+: rel \\d+/(\\d+/\\d+) blk (\\d+)");
 
   /** The lowest flag stands for the main fork. */
-  private static final Pattern TRUNCATION = Pattern.compile("desc: TRUNCATE base/(\\d+/\\d+) to (\\d+) blocks flags [1357]");
+  private static final Pattern TRUNCATION =
+      Pattern.compile("desc: TRUNCATE base/(\\d+/\\d+) to (\\d+) blocks flags [1357]");
 
   /** {@code pages} are expected until {@link #keepMissingPages}, and missing after it. */
   private record TableFiles(String name, int pageBytes, int segmentPageCount, BitSet pages) {}
@@ -63,7 +66,8 @@ public final class TruncationCheck {
   /** By the path of the first segment, relative to the data directory. */
   private final Map<String, TableFiles> tables = new HashMap<>();
 
-  private TruncationCheck(Path directory, WalFiles wal, PageInventory inventory, long redoLsn, List<Row> tableRows) {
+  private TruncationCheck(
+      Path directory, WalFiles wal, PageInventory inventory, long redoLsn, List<Row> tableRows) {
     this.directory = directory;
     data = directory.resolve(PostgresServer.DATA);
     this.wal = wal;
@@ -72,7 +76,11 @@ public final class TruncationCheck {
     for (Row row : tableRows) {
       tables.put(
           row.getString(0),
-          new TableFiles(row.getString(1), row.getInt(2), Math.toIntExact(row.getLong(3) / row.getInt(2)), new BitSet()));
+          new TableFiles(
+              row.getString(1),
+              row.getInt(2),
+              Math.toIntExact(row.getLong(3) / row.getInt(2)),
+              new BitSet()));
     }
   }
 
@@ -82,7 +90,8 @@ public final class TruncationCheck {
    * @param directory the engine's
    * @param redoLsn the files had all changes before this position when the server started
    */
-  public static CompletableFuture<Void> checkTables(Connector connector, DiskQueue disk, Path directory, long redoLsn) {
+  public static CompletableFuture<Void> checkTables(
+      Connector connector, DiskQueue disk, Path directory, long redoLsn) {
     return disk.supply(() -> PageInventory.readFile(directory))
         .thenCompose(
             inventory ->
@@ -94,11 +103,19 @@ public final class TruncationCheck {
                             WalFiles.describeFiles(connection, directory)
                                 .thenCombine(
                                     connection.query(LIST_TABLES),
-                                    (wal, tables) -> new TruncationCheck(directory, wal, inventory.get(), redoLsn, tables.rows()))
-                                .thenCompose(check -> check.runCheck(connection, disk, inventory.get()))));
+                                    (wal, tables) ->
+                                        new TruncationCheck(
+                                            directory,
+                                            wal,
+                                            inventory.get(),
+                                            redoLsn,
+                                            tables.rows()))
+                                .thenCompose(
+                                    check -> check.runCheck(connection, disk, inventory.get()))));
   }
 
-  private CompletableFuture<Void> runCheck(BackendConnection connection, DiskQueue disk, PageInventory inventory) {
+  private CompletableFuture<Void> runCheck(
+      BackendConnection connection, DiskQueue disk, PageInventory inventory) {
     return disk.perform(() -> findMissingPages(inventory))
         // Autovacuum already runs, so the end of the WAL is read after the files.
         .thenCompose(found -> connection.query(READ_FLUSH_LSN))
@@ -107,7 +124,9 @@ public final class TruncationCheck {
 
   private void findMissingPages(PageInventory inventory) throws IOException {
     if (inventoryLsn > redoLsn || !wal.hasSegment(inventoryLsn)) {
-      LOG.warn("the table files in {} are not checked, because the directory or its WAL was replaced", data);
+      LOG.warn(
+          "the table files in {} are not checked, because the directory or its WAL was replaced",
+          data);
       PageInventory.deleteFile(directory);
       return;
     }
@@ -123,7 +142,10 @@ public final class TruncationCheck {
     String[] parts = segmentPath.split("\\.", 2);
     TableFiles table = tables.get(parts[0]);
     if (table != null) {
-      int firstPage = parts.length == 1 ? 0 : Math.multiplyExact(Integer.parseInt(parts[1]), table.segmentPageCount);
+      int firstPage =
+          parts.length == 1
+              ? 0
+              : Math.multiplyExact(Integer.parseInt(parts[1]), table.segmentPageCount);
       BitSet.valueOf(pages).stream().forEach(index -> table.pages.set(firstPage + index));
     }
   }
@@ -134,7 +156,8 @@ public final class TruncationCheck {
       Path file = data.resolve(segmentIndex == 0 ? path : path + "." + segmentIndex);
       int endPage = firstPage + table.segmentPageCount;
       try (SegmentPages segment = SegmentPages.open(file, table.pageBytes)) {
-        BitSet missingPages = segment.findMissingPages(table.pages.get(firstPage, endPage), inventoryLsn);
+        BitSet missingPages =
+            segment.findMissingPages(table.pages.get(firstPage, endPage), inventoryLsn);
         table.pages.clear(firstPage, endPage);
         for (int index : missingPages.stream().toArray()) {
           table.pages.set(firstPage + index);

@@ -1,6 +1,5 @@
 package io.lazyrep.engine.postgres.connection;
 
-import java.util.function.Function;
 import io.lazyrep.pgwire.WireFormat;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -22,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +103,9 @@ public final class Connector {
   public <T> CompletableFuture<T> useSuperuserConnection(
       Map<String, String> settings, Function<BackendConnection, CompletableFuture<T>> action) {
     return connectAsSuperuser(settings)
-        .thenCompose(connection -> action.apply(connection).whenComplete((result, failure) -> connection.close()));
+        .thenCompose(
+            connection ->
+                action.apply(connection).whenComplete((result, failure) -> connection.close()));
   }
 
   private CompletableFuture<Map<String, String>> fetchServerDefaults() {

@@ -43,6 +43,9 @@ public final class ControlFile {
     ByteBuffer words = ByteBuffer.wrap(content).order(ByteOrder.nativeOrder());
     return IntStream.range(1, content.length / Integer.BYTES)
         .map(index -> index * Integer.BYTES)
-        .anyMatch(offset -> words.getInt(offset) == RecordFiles.computeChecksum(ByteBuffer.wrap(content, 0, offset)));
+        .anyMatch(
+            offset ->
+                words.getInt(offset)
+                    == RecordFiles.computeChecksum(ByteBuffer.wrap(content, 0, offset)));
   }
 }

@@ -10,8 +10,8 @@ public interface DatabaseServer extends AutoCloseable {
   Path start() throws IOException, InterruptedException;
 
   /**
-   * Returns a position before which the last {@link #start} has not replayed the WAL, or null if
-   * it has proved that no file was truncated.
+   * Returns a position before which the last {@link #start} has not replayed the WAL, or null if it
+   * has proved that no file was truncated.
    */
   @Nullable Long getUncheckedRedoLsn();
 

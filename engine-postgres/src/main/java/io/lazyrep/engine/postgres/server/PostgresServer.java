@@ -1,6 +1,5 @@
 package io.lazyrep.engine.postgres.server;
 
-import java.util.regex.Pattern;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.storage.RecordFiles;
 import io.lazyrep.engine.postgres.config.PostgresInstallation;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,7 +43,8 @@ public final class PostgresServer implements DatabaseServer {
   static final long BACKEND_EXIT_TIMEOUT_SECONDS = 10;
 
   /** The titles of the processes that the shutdown checkpoint needs, after the cluster name. */
-  private static final Pattern CHECKPOINT_PROCESS_TITLE = Pattern.compile(": (checkpointer|io worker)");
+  private static final Pattern CHECKPOINT_PROCESS_TITLE =
+      Pattern.compile(": (checkpointer|io worker)");
 
   /**
    * Starts a watcher that signals the postmaster when the agent names a signal or exits, so that
@@ -269,7 +270,11 @@ public final class PostgresServer implements DatabaseServer {
   private static void waitForShutdown(Process process) throws InterruptedException {
     while (!process.waitFor(BACKEND_EXIT_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
       List<String> titles =
-          process.children().map(PostgresServer::readCommandLine).filter(title -> !title.isEmpty()).toList();
+          process
+              .children()
+              .map(PostgresServer::readCommandLine)
+              .filter(title -> !title.isEmpty())
+              .toList();
       if (!titles.stream().allMatch(CHECKPOINT_PROCESS_TITLE.asPredicate())) {
         LOGGER.warn("killing PostgreSQL, because not all of its backends have exited");
         return;

@@ -1,17 +1,16 @@
 package io.lazyrep.engine.postgres.server;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.lazyrep.core.storage.CorruptFileException;
 import io.lazyrep.core.storage.RecordFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -46,7 +46,12 @@ class ImageWalTest {
     executeScript("CREATE TABLE public.seats (id int)");
     image =
         server.await(
-            () -> PostgresImage.open(connector, sourceDirectory, new DiskQueue(Runnable::run, server.getEventLoop()), MAX_WAL_BYTES));
+            () ->
+                PostgresImage.open(
+                    connector,
+                    sourceDirectory,
+                    new DiskQueue(Runnable::run, server.getEventLoop()),
+                    MAX_WAL_BYTES));
     copyFiles(image.getBaseFiles());
   }
 
@@ -76,7 +81,10 @@ class ImageWalTest {
     copyFiles(finalFiles.subList(commonCount, finalFiles.size()));
     try (TestPostgres copy = new TestPostgres(copyDirectory)) {
       BackendConnection reader = connect(copy);
-      assertThat(copy.await(() -> reader.query("SELECT count(*) FROM public.seats")).getOnlyRow().getLong(0))
+      assertThat(
+              copy.await(() -> reader.query("SELECT count(*) FROM public.seats"))
+                  .getOnlyRow()
+                  .getLong(0))
           .isEqualTo(capturedRowCount);
     }
   }
@@ -86,11 +94,16 @@ class ImageWalTest {
     for (int count = 0; count < SEGMENTS_PER_PHASE; count++) {
       finishSegment();
     }
-    while (!server.await(() -> connection.query("SELECT 1 FROM pg_replication_slots WHERE slot_name ~ 'image'")).rows().isEmpty()) {
+    while (!server
+        .await(
+            () -> connection.query("SELECT 1 FROM pg_replication_slots WHERE slot_name ~ 'image'"))
+        .rows()
+        .isEmpty()) {
       executeScript("SELECT pg_sleep(0.01)");
     }
 
-    assertThatThrownBy(() -> server.await(() -> image.listLogFiles(0))).hasMessageContaining("the receiver lacks over 64 MB");
+    assertThatThrownBy(() -> server.await(() -> image.listLogFiles(0)))
+        .hasMessageContaining("the receiver lacks over 64 MB");
   }
 
   private void streamSegments() throws IOException {
@@ -131,6 +144,8 @@ class ImageWalTest {
   private static BackendConnection connect(TestPostgres server) {
     Connector connector = server.createConnector("lazyrep");
     return server.await(
-        () -> connector.connectAsSuperuser(Map.of("synchronous_commit", "on", "session_replication_role", "replica")));
+        () ->
+            connector.connectAsSuperuser(
+                Map.of("synchronous_commit", "on", "session_replication_role", "replica")));
   }
 }

@@ -1,17 +1,13 @@
 package io.lazyrep.engine.postgres.execution;
 
-import io.lazyrep.engine.postgres.server.ControlFile;
-import io.lazyrep.engine.postgres.backup.PageInventory;
-import io.lazyrep.core.storage.RecordFiles;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lazyrep.core.storage.RecordFiles;
+import io.lazyrep.engine.postgres.backup.PageInventory;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.server.ControlFile;
 import io.lazyrep.engine.postgres.server.PostgresServer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -22,7 +18,11 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@link TestReplica#start} ends the running server without a checkpoint, like a crash. */
 @Timeout(300)
@@ -78,7 +78,8 @@ class TruncatedTableTest {
   /** Without {@code isRecorded}, the crash usually precedes the inventory of the checkpoint. */
   @ParameterizedTest
   @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-  void findsMissingPagesOfTableWithoutIndex(boolean isRecorded, boolean isExtended) throws Exception {
+  void findsMissingPagesOfTableWithoutIndex(boolean isRecorded, boolean isExtended)
+      throws Exception {
     runCheckpoint(isRecorded);
     if (isExtended) {
       executeStatements("INSERT INTO public.seats VALUES (5001, 7)");
@@ -105,7 +106,8 @@ class TruncatedTableTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void acceptsRecordedPagesThatVacuumHasTruncatedAndUnusedPages(boolean hasLaterCheckpoint) throws Exception {
+  void acceptsRecordedPagesThatVacuumHasTruncatedAndUnusedPages(boolean hasLaterCheckpoint)
+      throws Exception {
     runCheckpoint(true);
     executeStatements("DELETE FROM public.seats WHERE id > 1");
     while (Files.size(tableFile) > PAGE_BYTES) {
@@ -122,7 +124,8 @@ class TruncatedTableTest {
   private void runCheckpoint(boolean waitsForInventory) throws Exception {
     executeStatements("CHECKPOINT");
     while (waitsForInventory
-        && RecordFiles.readRecord(directory.resolve("page-inventory"), PageInventory.class).redoLsn()
+        && RecordFiles.readRecord(directory.resolve("page-inventory"), PageInventory.class)
+                .redoLsn()
             != ControlFile.readRedoLsn(directory.resolve(PostgresServer.DATA))) {
       Thread.sleep(10);
     }

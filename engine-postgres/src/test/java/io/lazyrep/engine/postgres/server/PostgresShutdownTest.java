@@ -31,7 +31,8 @@ class PostgresShutdownTest {
   @Test
   void waitsForCheckpointThatOutlastsBackendExitTimeout() throws Exception {
     server.await(() -> connection.executeScript("CHECKPOINT"));
-    String processId = queryValue("SELECT pid::text FROM pg_stat_activity WHERE backend_type = 'checkpointer'");
+    String processId =
+        queryValue("SELECT pid::text FROM pg_stat_activity WHERE backend_type = 'checkpointer'");
     sendSignal("STOP", processId);
     CompletableFuture<Void> shutdown = CompletableFuture.runAsync(server::close);
     Thread.sleep(Duration.ofSeconds(PostgresServer.BACKEND_EXIT_TIMEOUT_SECONDS + 5).toMillis());
@@ -55,6 +56,10 @@ class PostgresShutdownTest {
   }
 
   private static void sendSignal(String signal, String processId) throws Exception {
-    assertThat(new ProcessBuilder("sh", "-c", "kill -s \"$@\"", "sh", signal, processId).start().waitFor()).isZero();
+    assertThat(
+            new ProcessBuilder("sh", "-c", "kill -s \"$@\"", "sh", signal, processId)
+                .start()
+                .waitFor())
+        .isZero();
   }
 }
