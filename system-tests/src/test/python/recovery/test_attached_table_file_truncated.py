@@ -16,6 +16,7 @@ from support.replicas import execute_on_server, flush_table
 from support.waiting import wait_for_result
 
 QUERY = "SELECT count(holder), now() IS NULL FROM seats"
+EXPECTED_ERROR = "of table public.seats lacks page"
 
 
 @pytest.mark.parametrize("stop_mode", ["fast", "immediate"])
@@ -47,6 +48,6 @@ def test_attached_table_file_truncated(cluster, stop_mode):
         run_pg_ctl("-m", stop_mode, "stop")
         os.truncate(path, PAGE_BYTES)
         run_pg_ctl("restart")
-        wait_for_result(lambda: count_starts() > start_count or "of table public.seats lacks page" in read_log(cluster, "replica-1"),
+        wait_for_result(lambda: count_starts() > start_count or EXPECTED_ERROR in read_log(cluster, "replica-1"),
                         "the start with the truncated file")
         assert count_starts() == start_count, "the replica has accepted the truncated file"
