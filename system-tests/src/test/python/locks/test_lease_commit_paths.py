@@ -63,7 +63,7 @@ def wait_for_commits(outcomes, commit_count=20):
     ["TRUNCATE counters", "INSERT INTO counters VALUES (1, 1)"],
     ["TRUNCATE counters", "INSERT INTO counters VALUES (1, 1)", LARGE_INSERT_SQL],
     ["CREATE TEMP TABLE notes AS SELECT 1"],
-    ["DECLARE held CURSOR WITH HOLD FOR SELECT 1"],
+    ["DECLARE held SCROLL CURSOR WITH HOLD FOR SELECT 1"],
     ["SET TRANSACTION READ ONLY"],
     ["ALTER TABLE counters ADD note text"],
     ["ALTER TABLE counters ADD note text", LARGE_INSERT_SQL],
