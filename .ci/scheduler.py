@@ -24,7 +24,8 @@ class Task:
     # It receives output.log, and the command's JUnit reports.
     output_directory: pathlib.Path
     environment: Mapping[str, str] = dataclasses.field(default_factory=dict)
-    timeout_seconds: float = 1800
+    # It only ends a task that hangs outside its tests, which have their own timeouts.
+    timeout_seconds: float = 3000
 
     @property
     def log_path(self) -> pathlib.Path:
