@@ -100,6 +100,16 @@ CASES = {
         *list_queries("ALTER TABLE seats ADD UNIQUE (price) DEFERRABLE INITIALLY DEFERRED"),
         *list_pipelines("INSERT INTO seats VALUES (7, 1) RETURNING id"),
         *list_queries("INSERT INTO seats VALUES (7, 1) RETURNING id")],
+    "trigger_defers_itself_again": list_queries(
+        """CREATE FUNCTION add_next_seat() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            SET CONSTRAINTS next_seat DEFERRED;
+            INSERT INTO seats SELECT NEW.id + 1, 0 WHERE NEW.id < 9;
+            UPDATE seats SET price = (SELECT count(*) FROM seats) WHERE id = NEW.id;
+            RETURN NULL;
+        END $$""",
+        "CREATE CONSTRAINT TRIGGER next_seat AFTER INSERT ON seats INITIALLY DEFERRED FOR EACH ROW"
+        " EXECUTE FUNCTION add_next_seat()",
+        "BEGIN; INSERT INTO seats VALUES (6, 0)", "COMMIT"),
     "error_fields": [
         *list_queries("INSERT INTO seats VALUES (1, 1)", "UPDATE seats SET missing = 1", "DELETE FROM seats WHERE"),
         *list_pipelines("INSERT INTO seats VALUES (NULL, 1)")],

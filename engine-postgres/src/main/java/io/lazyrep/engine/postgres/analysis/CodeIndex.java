@@ -37,6 +37,7 @@ public final class CodeIndex {
    * @param hasForeignAddress whether it has a {@code tid} that is a literal, computed or stored
    * @param mayWrite whether it or the code that it names has DML or dynamic SQL
    * @param setsNamedConstraints whether it can run {@code SET CONSTRAINTS} with a name
+   * @param setsImmediateMode whether it can run {@code SET CONSTRAINTS ... IMMEDIATE}
    * @param hasConstraintTrigger whether the schema has such a trigger, or it can create one
    * @param observesLocks whether it can run {@code NOWAIT} or {@code SKIP LOCKED}
    * @param showsAllSettings whether it or a routine that it names has {@code SHOW ALL}
@@ -48,6 +49,7 @@ public final class CodeIndex {
       boolean hasForeignAddress,
       boolean mayWrite,
       boolean setsNamedConstraints,
+      boolean setsImmediateMode,
       boolean hasConstraintTrigger,
       boolean observesLocks,
       boolean showsAllSettings,
@@ -289,6 +291,7 @@ public final class CodeIndex {
         hasForeignAddress,
         mayWrite,
         search.traits.contains(CodeWords.Trait.SETS_NAMED_CONSTRAINTS),
+        search.traits.contains(CodeWords.Trait.NAMES_IMMEDIATE_MODE),
         search.traits.contains(CodeWords.Trait.DEFINES_CONSTRAINT_TRIGGER),
         observesLocks,
         showsAllSettings,

@@ -35,6 +35,7 @@ final class CodeWords {
     /** It has a {@code ctid} in any other position, which can supply the value of a comparison. */
     SELECTS_ADDRESS,
     SETS_NAMED_CONSTRAINTS,
+    NAMES_IMMEDIATE_MODE,
     DEFINES_CONSTRAINT_TRIGGER,
     HAS_EXCEPTION_HANDLER,
     CATCHES_LOCK_TIMEOUT,
@@ -196,6 +197,7 @@ final class CodeWords {
         case "locked" -> addTrait(Trait.OBSERVES_LOCKS, previous.equals("skip"));
         case "constraints" ->
             addTrait(Trait.SETS_NAMED_CONSTRAINTS, previous.equals("set") && !next.equals("all"));
+        case "immediate" -> traits.add(Trait.NAMES_IMMEDIATE_MODE);
         case "constraint" -> addTrait(Trait.DEFINES_CONSTRAINT_TRIGGER, next.equals("trigger"));
         default -> {}
       }

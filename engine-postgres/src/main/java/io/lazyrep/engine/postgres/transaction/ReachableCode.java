@@ -38,6 +38,7 @@ final class ReachableCode {
 
   private boolean hasConstraintTrigger;
   private boolean setsNamedConstraints;
+  private boolean setsImmediateMode;
   private boolean mayHaveDeferredTriggers;
 
   /** Whether each draw updates the storage of its sequence, which takes a round trip. */
@@ -68,6 +69,7 @@ final class ReachableCode {
       StatementProfile profile, Operation operation, CodeIndex.Reach reach, ReplyHandler handler) {
     hasConstraintTrigger |= reach.hasConstraintTrigger();
     setsNamedConstraints |= reach.setsNamedConstraints();
+    setsImmediateMode |= reach.setsImmediateMode();
     if (!profile.canRunCode() || profile.kind() == StatementKind.MAINTENANCE) {
       return;
     }
@@ -115,9 +117,15 @@ final class ReachableCode {
       connection.enqueue(
           "SELECT pg_catalog.lazyrep_set_config('lazyrep_internal.commit_query', $1, true) IS NULL",
           (Object) PooledBackend.toBytes(isExplicit ? "COMMIT" : lastQueryText));
-      connection.enqueue(
-          "SELECT lazyrep_internal.run_deferred_triggers($1::pg_catalog.bool)",
-          !setsNamedConstraints);
+      if (setsNamedConstraints && !setsImmediateMode) {
+        connection.enqueue(
+            "SELECT lazyrep_internal.run_deferred_triggers("
+                + "lazyrep_internal.are_all_initially_deferred())");
+      } else {
+        connection.enqueue(
+            "SELECT lazyrep_internal.run_deferred_triggers($1::pg_catalog.bool)",
+            !setsNamedConstraints);
+      }
     }
   }
 

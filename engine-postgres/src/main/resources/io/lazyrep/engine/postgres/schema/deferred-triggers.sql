@@ -54,6 +54,11 @@ BEGIN
       GROUP BY connamespace, conname HAVING bool_or(condeferred)) AS constraints);
 END $$;
 
+-- If this holds, SET CONSTRAINTS ... DEFERRED changes no mode, whatever it names.
+CREATE OR REPLACE FUNCTION lazyrep_internal.are_all_initially_deferred() RETURNS boolean LANGUAGE sql STABLE
+RETURN NOT EXISTS (SELECT FROM pg_constraint
+  WHERE condeferrable AND NOT condeferred AND conrelid <> 'lazyrep_internal.trigger_markers'::regclass);
+
 -- round_start is the write count at the start of a round, until the marker has served that round.
 CREATE OR REPLACE FUNCTION lazyrep_internal.on_marker() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -87,7 +92,7 @@ BEGIN
 END $$;
 
 -- Runs rounds until one writes nothing. The triggers need the client's role and search_path.
--- can_restore is false if SET CONSTRAINTS may have named a constraint, whose mode no function tells.
+-- can_restore is false if SET CONSTRAINTS may have changed the mode of a named constraint, which no function tells.
 CREATE OR REPLACE FUNCTION lazyrep_internal.run_deferred_triggers(can_restore boolean) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
