@@ -13,6 +13,12 @@ ReadyForQuery is sent to the socket. Every FATAL error, and every error that the
 through it and becomes 08007 with the id. After a FATAL error it refuses submissions, so a group with that member runs
 again without it. A terminated session gets the ReadyForQuery of its commit first. No attempt failed.
 
+**A later report of 57P01 during a drain** came from one run on a busy machine, without its client. It was not reproduced: a drain at
+every event of the simulation, and four drains of 40 clients with 1,807 commits, gave no committed transaction that SQLSTATE. But 5
+committed transactions of psycopg2 clients had no SQLSTATE at all, because libpq can drop that of a FATAL error, and the text of 08007
+quoted "terminating connection due to administrator command". A client that matches the text takes that for 57P01. This is the likely
+cause, so the text no longer quotes it.
+
 **Cost** (reasoned, not measured). A few uncontended monitor operations per reply. An error names at most the newest
 16 commits of one message.
 

@@ -110,6 +110,9 @@ CASES = {
         "CREATE CONSTRAINT TRIGGER next_seat AFTER INSERT ON seats INITIALLY DEFERRED FOR EACH ROW"
         " EXECUTE FUNCTION add_next_seat()",
         "BEGIN; INSERT INTO seats VALUES (6, 0)", "COMMIT"),
+    "own_notifications": [
+        *list_pipelines("LISTEN sales; NOTIFY sales, 'a'; NOTIFY sales, 'a'; NOTIFY sales, 'b'"),
+        *list_queries("BEGIN; NOTIFY sales, 'c'", "COMMIT", "NOTIFY other")],
     "error_fields": [
         *list_queries("INSERT INTO seats VALUES (1, 1)", "UPDATE seats SET missing = 1", "DELETE FROM seats WHERE"),
         *list_pipelines("INSERT INTO seats VALUES (NULL, 1)")],

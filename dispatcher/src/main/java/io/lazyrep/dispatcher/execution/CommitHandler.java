@@ -185,6 +185,9 @@ final class CommitHandler
     Outcome.Finished finished = state.getOutcome();
     if (finished.writeset() != null) {
       session.setLastUpdateNanos(transaction.getRunNanos());
+      session.recordNotifications(
+          Objects.requireNonNull(certification).getCommittedVersion(),
+          finished.writeset().notifications());
       cluster
           .contention()
           .recordCommit(

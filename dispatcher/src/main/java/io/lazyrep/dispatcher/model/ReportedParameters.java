@@ -4,6 +4,7 @@ import io.lazyrep.pgwire.BackendMessages;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** The parameters that ParameterStatus messages report. A rollback reverts their changes. */
 public final class ReportedParameters {
@@ -20,7 +21,9 @@ public final class ReportedParameters {
   /** Writes a ParameterStatus for each value that the client does not know yet. */
   public void writeChanges(ByteBuf output) {
     if (!sent.equals(current)) {
-      current.forEach(
+      Map<String, String> sorted = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+      sorted.putAll(current);
+      sorted.forEach(
           (name, value) -> {
             if (!value.equals(sent.get(name))) {
               BackendMessages.writeParameterStatus(output, name, value);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class NotificationHub {
   /** Receives the notifications of its channels in commit order. */
   public interface Subscriber {
-    void onNotification(int senderId, Notification notification);
+    void onNotification(long version, int senderId, Notification notification);
 
     /** The log was truncated before the subscriber got all of its notifications. */
     void onNotificationsLost();
@@ -62,7 +62,7 @@ public final class NotificationHub {
           .forEach(
               (subscriber, afterVersion) -> {
                 if (version > afterVersion) {
-                  subscriber.onNotification(senderId, notification);
+                  subscriber.onNotification(version, senderId, notification);
                 }
               });
     }

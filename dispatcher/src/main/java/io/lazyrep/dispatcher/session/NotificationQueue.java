@@ -4,12 +4,14 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.memory.MemoryBudget;
 import io.lazyrep.core.memory.Reservation;
+import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.writeset.Notification;
 import io.lazyrep.dispatcher.model.ChannelSet;
 import io.lazyrep.dispatcher.model.LocalState;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.pgwire.BackendMessages;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -30,6 +32,9 @@ final class NotificationQueue implements NotificationHub.Subscriber {
   private static final long MAX_QUEUED_BYTES = 16 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 
+  /** A stalled stream delays a session's own notifications, and not its ReadyForQuery. */
+  private static final Duration OWN_COMMIT_TIMEOUT = Duration.ofSeconds(5);
+
   private final ClusterAccess cluster;
   private final NotificationHub hub;
   private final SessionContext context;
@@ -38,6 +43,9 @@ final class NotificationQueue implements NotificationHub.Subscriber {
   private final Set<String> subscriptions = new HashSet<>();
   private final Reservation memory = MemoryBudget.getNodeBudget().createReservation();
   private long queuedBytes;
+  private long receivedVersion;
+  private @Nullable Runnable ownCommitCallback;
+  private Cancellable ownCommitTimer = () -> {};
 
   NotificationQueue(
       ClusterAccess cluster,
@@ -91,6 +99,26 @@ final class NotificationQueue implements NotificationHub.Subscriber {
     memory.release();
   }
 
+  /** Whether the session's own notifications, which precede its ReadyForQuery, have not arrived. */
+  boolean awaitsOwnCommit() {
+    return receivedVersion < context.getOwnNotificationVersion() && !subscriptions.isEmpty();
+  }
+
+  /** Runs {@code callback} once they are queued, or after a timeout. */
+  void awaitOwnCommit(Runnable callback) {
+    ownCommitCallback = callback;
+    ownCommitTimer =
+        cluster
+            .scheduler()
+            .schedule(
+                OWN_COMMIT_TIMEOUT,
+                () -> {
+                  receivedVersion = context.getOwnNotificationVersion();
+                  ownCommitCallback = null;
+                  callback.run();
+                });
+  }
+
   /** Call it only outside a transaction. */
   void deliver(ClientOutput output) {
     while (!queue.isEmpty() && output.hasCapacity()) {
@@ -115,7 +143,14 @@ final class NotificationQueue implements NotificationHub.Subscriber {
   }
 
   @Override
-  public void onNotification(int senderId, Notification notification) {
+  public void onNotification(long version, int senderId, Notification notification) {
+    receivedVersion = Math.max(receivedVersion, version);
+    if (ownCommitCallback != null && !awaitsOwnCommit()) {
+      // The other notifications of that version follow in the same task of the event loop.
+      ownCommitTimer.cancel();
+      cluster.scheduler().execute(ownCommitCallback);
+      ownCommitCallback = null;
+    }
     queue.addLast(new Entry(senderId, notification));
     queuedBytes += estimateBytes(notification);
     if (queuedBytes > MAX_QUEUED_BYTES) {

@@ -403,7 +403,15 @@ final class Session implements Pipeline.Owner {
     } else if (pipeline.getTransaction().isExplicit()) {
       pipeline.runBatch(this::writeReadyForQuery);
     } else {
-      pipeline.commit(this::writeReadyForQuery);
+      pipeline.commit(this::awaitOwnNotifications);
+    }
+  }
+
+  private void awaitOwnNotifications() {
+    if (notifications.awaitsOwnCommit()) {
+      pipeline.awaitRelease(notifications::awaitOwnCommit, this::writeReadyForQuery);
+    } else {
+      writeReadyForQuery();
     }
   }
 

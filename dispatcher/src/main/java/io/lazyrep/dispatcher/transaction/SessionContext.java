@@ -9,6 +9,7 @@ import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.SocketAddresses;
 import io.lazyrep.core.execution.TimeoutSettings;
+import io.lazyrep.core.writeset.Notification;
 import io.lazyrep.dispatcher.contention.ContentionControl;
 import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.freshness.RetryFences;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a client session that outlives its transactions. */
@@ -64,6 +66,7 @@ public final class SessionContext implements SessionAnalyses.NameContext {
   private boolean prefersHome;
   private final RetryFences retryFences = new RetryFences();
   private @Nullable SocketAddresses addresses;
+  private long ownNotificationVersion;
   private OptionalLong detachedReadLossNanos = OptionalLong.empty();
   private boolean hasQueried;
   private long lastUpdateNanos;
@@ -95,6 +98,21 @@ public final class SessionContext implements SessionAnalyses.NameContext {
 
   public SessionGuard getGuard() {
     return guard;
+  }
+
+  /** Takes the notifications of the session's commit of {@code version}. */
+  public void recordNotifications(long version, List<Notification> notifications) {
+    if (!notifications.isEmpty()) {
+      Set<String> channels = getLocalState().channels().listChannels();
+      if (notifications.stream().map(Notification::channel).anyMatch(channels::contains)) {
+        ownNotificationVersion = version;
+      }
+    }
+  }
+
+  /** The last version in which the session has notified a channel on which it listens, or 0. */
+  public long getOwnNotificationVersion() {
+    return ownNotificationVersion;
   }
 
   public @Nullable SocketAddresses getAddresses() {

@@ -107,8 +107,14 @@ public final class UnreportedCommits {
             .filter(submission -> submission.number() > afterNumber)
             .map(submission -> ids.format(submission.id()))
             .toList();
+    // libpq can drop the SQLSTATE of a FATAL error. Its clients then match the text, so that must
+    // not be PostgreSQL's text of 57P01, which means "not committed".
+    String reason =
+        cause.sqlState().equals("57P01")
+            ? "a shutdown or a signal has ended the session"
+            : cause.message();
     return unreportedIds.isEmpty()
         ? cause
-        : ClusterErrors.createUnknownOutcome(cause.message(), unreportedIds);
+        : ClusterErrors.createUnknownOutcome(reason, unreportedIds);
   }
 }

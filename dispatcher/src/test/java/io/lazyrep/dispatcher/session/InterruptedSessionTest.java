@@ -26,6 +26,7 @@ class InterruptedSessionTest {
     CANCEL_REQUEST,
     TERMINATION,
     SHUTDOWN,
+    DRAIN,
     CERTIFIER_TIMEOUT,
     REPLICA_TIMEOUT,
     LOCK_REVOCATION,
@@ -106,7 +107,9 @@ class InterruptedSessionTest {
       checkOutcome(isCommitted);
       client.connection.onDisconnect();
       cluster.runForMillis(50);
-      assertThat(otherClient.query("UPDATE first")).as("%s", transcript).isEqualTo("C:UPDATE Z:I");
+      assertThat(otherClient.query("UPDATE first"))
+          .as("%s", transcript)
+          .isEqualTo(cluster.server.isDraining() ? "E:57P01" : "C:UPDATE Z:I");
       assertThat(cluster.countOpenAttempts()).as("%s", transcript).isZero();
       assertThat(cluster.certifier.getLockCount()).as("%s", transcript).isZero();
       return remainingEventCount < 0;
@@ -116,6 +119,7 @@ class InterruptedSessionTest {
       boolean isCommitted = isAcknowledged;
       if (!isAcknowledged && client.unknownOutcome != null) {
         assertThat(client.unknownOutcome.detail()).as("%s", transcript).isNotNull();
+        assertThat(client.unknownOutcome.message()).doesNotContain(SqlServer.SHUTDOWN.message());
         String id = client.unknownOutcome.detail().replace("Transaction id: ", "");
         isCommitted =
             otherClient
@@ -210,6 +214,7 @@ class InterruptedSessionTest {
         case CANCEL_REQUEST -> client.requestCancel(0);
         case TERMINATION -> monitor.signal(true);
         case SHUTDOWN -> client.connection.close(SqlServer.SHUTDOWN);
+        case DRAIN -> cluster.server.drain();
         case CERTIFIER_TIMEOUT -> cluster.certifier.pauseFor(OUTAGE_DURATION);
         case REPLICA_TIMEOUT -> {
           setReplicasPaused(true);
