@@ -34,4 +34,5 @@ disconnection without Terminate still aborts at once, so that a crashed client's
 
 **Tests.** `test_disconnects.py` cuts 16 scripts at every step, at both isolation levels, while two clients check each reply. Before
 the fix, one of those clients got no reply for 60 s. `test_message_sequences.py` compares replies with a plain server, and
-`BackendIsolationTest.discardsTheErrorOfAnAbandonedCopy` forces the order of the error and the abort.
+`BackendIsolationTest.discardsTheErrorOfAnAbandonedCopy` forces the order of the error and the abort. With only the predicate
+reverted, that test gets the other session's 22P02, but `test_disconnects.py` passed (one run): `CopyPending` usually ends the segment first.
