@@ -29,12 +29,22 @@ a pure function, `HeldLocks` knows what the client relies on, and `Repeatability
 | Locks of unknown code on another replica | While any table is leased, a result with effects is withheld, and the transaction moves or gets `40001`. | The backend's lock list. It is more precise, and costs a query. |
 | A holder that lost its locks | `40001` for its next message, also for `ROLLBACK`, and no replay | A replay: equal results hide that another session held the lock meanwhile. |
 | Which tables are busy | The share of barriers whose newest commit wrote the table, times the commit rate | The age of a table's version: at 12,000 commits/s it calls a table with 100/s busy in one of eight barriers. |
+| Autocommit DDL that has lost a conflict | It runs again at `READ COMMITTED`, where its snapshot follows its locks. | Retries at snapshot isolation, which starved beside writers in a test of the engine. That level from the start: it leases all tables. |
 | Writers during a brief lease | They wait at the dispatcher for up to 3 s, and then go home. | No limit: overlapping owners keep such a lease forever. |
 
 ## Wrong guesses
 
 - An empty list of retry fences counted as a request for a lease, which sent every interactive transaction home.
 - A prediction moved a writer home during a drain. That released its locks, and ended the drain before its commit.
+- An unanalyzed read counted as unknown code, so a drain gave its transaction `40001`. Sessions with `lazyrep.replica` now wait
+  for the analysis too. `PREPARE` had the same effect.
+
+## The old tests with the switch on
+
+| class | passed | the others |
+|---|---|---|
+| `RowLocksTest` | 38 of 69 | All 31 got `0A000` for DDL or a lock under `lazyrep.replica`, or found the schema that such a cleanup had left. With that cleanup fixed, 10 of 23 showed the unanalyzed read and `PREPARE` above. |
+| `ReadCommittedTest` | 15 of 79 | 44 got that `0A000`. 19 expect that a copy followed by `TRUNCATE` or `DELETE` loses no row, which the lease no longer promises. One waits for a detached read. |
 
 ## Open
 
@@ -42,3 +52,9 @@ a pure function, `HeldLocks` knows what the client relies on, and `Repeatability
   next message, the holder is not told. Certification still decides its commit.
 - Each later statement of a writer elsewhere waits for a concurrent barrier. Its cost in the on-sale is unmeasured.
 - At snapshot isolation, a lock that only nested code takes leases nothing, so it stays certified on an unleased table.
+- The engine reports no lock list. So a transaction elsewhere counts as a holder of all tables after unknown code, or after a read whose
+  analysis took over 200 ms. It delays each drain by 1.9 s, and then gets `40001`.
+- The commit of DDL aborts a transaction at `READ COMMITTED` that waits for it. If that holds a row lock, it gets `40001`.
+- `ADD FOREIGN KEY` inside `BEGIN` at snapshot isolation can still starve beside writers.
+- A client that is alone starts elsewhere while the home is 50 ms overdue. After `now()`, its lock then gets `40001`.
+- Every lease of the embedded engine is brief, so the home aborts DDL that is idle for 2 s in its transaction.

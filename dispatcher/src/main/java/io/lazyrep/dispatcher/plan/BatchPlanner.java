@@ -98,8 +98,8 @@ final class BatchPlanner {
       // SET CONSTRAINTS runs deferred triggers.
       case FETCH, SET -> transaction.earlier();
       case EMPTY, LISTEN, UNLISTEN, DISCARD -> BatchPlan.EMPTY;
-      case PREPARE, MAINTENANCE ->
-          finish ? UNKNOWN_READ : planUnknownTables(facts, false, transaction);
+      // These lock no row, but the home checks all table locks at READ COMMITTED.
+case PREPARE, MAINTENANCE -> finish || !transaction.isReadCommitted() ? UNKNOWN_READ : planUnknownTables(facts, false, transaction);
       default -> {
         List<String> tables = facts.analysis().tables();
         if (!statement.takesSnapshot()) {

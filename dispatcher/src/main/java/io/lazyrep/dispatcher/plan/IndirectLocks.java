@@ -38,7 +38,8 @@ final class IndirectLocks {
     hasProbedLock = false;
     boolean isAnalyzed = findAnalyzedLocks(batch);
     if (!transaction.isReadOnly(session)
-        && session.getSetting(TrackedSetting.REPLICA).isEmpty()
+        // Under the lease, a read without an analysis would count as a holder of locks.
+&& (transaction.getPlacement() instanceof LeasePlacement || session.getSetting(TrackedSetting.REPLICA).isEmpty())
         // The analysis could wait for the transaction's own table locks.
         && !session.getLocks().hasFences()
         && ((!isAnalyzed && options.canAwaitAnalysis())

@@ -1,4 +1,7 @@
 package io.lazyrep.dispatcher.replay;
+import io.lazyrep.dispatcher.plan.LeasePlacement;
+import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.sql.StatementKind;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.certification.message.Verdict;
@@ -205,6 +208,10 @@ public final class ConflictRecovery {
     retriedTables.add(table);
     cluster.metrics().recordRetry();
     transaction.leaveOptimisticLevel(session);
+if (isAutocommitDdlUnderLease()) {
+  // At snapshot isolation it would lose again to each writer whose lock it waits for.
+  transaction.setRunsAtReadCommitted(true);
+}
     if (!transaction.runsAtReadCommitted() && retryPolicy.needsFences(lostWriteset)) {
       waits.addFences(listWrittenTables(lostWriteset));
       if (ReadLocks.findTable(table) != null) {
@@ -238,7 +245,20 @@ public final class ConflictRecovery {
     return true;
   }
 
-  /** A replay that will probably differ should fail without a wait. */
+  /** Such a statement then takes its snapshot after its locks, as if it had started later. */
+private boolean isAutocommitDdlUnderLease() {
+  ParsedStatement statement = batch.findOnlyExecution();
+  return transaction.getPlacement() instanceof LeasePlacement
+      && session.supportsReadCommitted()
+      && finish
+      && !transaction.hasStarted()
+      && !transaction.isExplicit()
+      && statement != null
+      && (statement.kind() == StatementKind.DDL || statement.kind() == StatementKind.TRUNCATE)
+      && !statement.fences().tables().isEmpty();
+}
+
+/** A replay that will probably differ should fail without a wait. */
   private boolean needsPermit() {
     return !transaction.runsAtReadCommitted()
         && !(transaction.hasStarted() && transaction.contention.expectsFailedMove());

@@ -281,7 +281,22 @@ class LeaseTest {
   }
 
   @Test
-  void commitsTemporaryTablesAtHomeAndEndsTheirSessionAfterATakeover() {
+void repeatsAutocommitDdlThatHasLostAtReadCommitted() {
+  leaseSeats();
+  certifier.beforeCertification = () -> {
+    certifier.commitForeignWrite("seats");
+    certifier.beforeCertification = () -> {};
+  };
+
+  assertThat(client.query("TRUNCATE seats")).isEqualTo("C:TRUNCATE Z:I");
+
+  assertThat(getHome().requests).filteredOn(ReplicaRequest.Run.class::isInstance).map(ReplicaRequest.Run.class::cast)
+      .filteredOn(run -> run.finish() && run.home() != null)
+      .map(run -> run.start().isReadCommitted()).containsExactly(false, true);
+}
+
+@Test
+void commitsTemporaryTablesAtHomeAndEndsTheirSessionAfterATakeover() {
     assertThat(client.query("CREATE TEMP; UPDATE seats")).endsWith("C:UPDATE Z:I");
     assertThat(getHome().localCommitCount).isOne();
     certifier.nameHome("replica-2");
@@ -296,7 +311,7 @@ class LeaseTest {
 
     assertThat(client.query("UPDATE orders")).isEqualTo("C:UPDATE Z:I");
     assertThat(client.query(LOCK_SEAT)).isEqualTo("E:0A000 Z:I");
-    assertThat(client.query("UPDATE seats")).isEqualTo("E:0A000 Z:I");
+    assertThat(client.query("BEGIN; UPDATE seats")).endsWith("E:0A000 Z:E");
   }
 
   @Test

@@ -10,6 +10,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,7 +56,7 @@ class LeaseRoutingTest {
   @ParameterizedTest
   @ValueSource(strings = {"REPEATABLE READ", "READ COMMITTED"})
   void aRowLockExcludesTheSessionOfAnotherDispatcher(String level) throws SQLException {
-    executeEach(first, "BEGIN ISOLATION LEVEL " + level, "SELECT now()", LOCK_STOCK);
+    executeEach(first, "BEGIN ISOLATION LEVEL " + level, READ_STOCK, LOCK_STOCK);
     Sql.execute(second, "SET default_transaction_isolation = '" + level + "'");
 
     Sql.assertFails(second, LOCK_STOCK + " NOWAIT", "55P03");
@@ -65,14 +69,8 @@ class LeaseRoutingTest {
 
   @Test
   void concurrentSalesAtReadCommittedAllSucceed() throws SQLException {
-    List<CompletableFuture<Void>> sellers =
-        IntStream.range(0, 4)
-            .mapToObj(
-                index ->
-                    CompletableFuture.runAsync(
-                        () -> sellWithLocks(1 + index % 2), task -> new Thread(task).start()))
-            .toList();
-    sellers.forEach(CompletableFuture::join);
+    AtomicInteger startedCount = new AtomicInteger();
+startSellers(false, () -> startedCount.incrementAndGet() > 4 * SALE_COUNT).forEach(CompletableFuture::join);
 
     assertThat(Sql.queryValue(first, READ_STOCK)).isEqualTo(Integer.toString(4 * SALE_COUNT));
     cluster.assertReplicasIdentical();
@@ -84,13 +82,13 @@ class LeaseRoutingTest {
     executeEach(
         first,
         "BEGIN ISOLATION LEVEL " + level,
-        "SELECT clock_timestamp()",
+        READ_STOCK,
         "CREATE SCHEMA jobs",
         "CREATE TABLE jobs.queue (id serial PRIMARY KEY, stock_id int REFERENCES stock)",
         "INSERT INTO jobs.queue (stock_id) VALUES (1) RETURNING id",
         "COMMIT",
         "BEGIN ISOLATION LEVEL " + level,
-        "SELECT clock_timestamp()",
+        READ_STOCK,
         "LOCK TABLE jobs.queue",
         "DO $$ BEGIN EXECUTE 'ALTER TABLE jobs.queue ADD COLUMN note text'; END $$",
         "UPDATE jobs.queue SET note = 'migrated'",
@@ -103,7 +101,25 @@ class LeaseRoutingTest {
   }
 
   @Test
-  void aTableLockPrecedesTheSnapshot() throws Exception {
+void aForeignKeyIsAddedBesideWritersAtReadCommitted() throws SQLException {
+  cluster.execute("CREATE TABLE items (id int PRIMARY KEY)", "INSERT INTO items VALUES (1), (2)");
+  AtomicBoolean isAdded = new AtomicBoolean();
+  CountDownLatch sales = new CountDownLatch(SALE_COUNT);
+  List<CompletableFuture<Void>> sellers = startSellers(true, () -> { sales.countDown(); return isAdded.get(); });
+  try {
+    cluster.waitUntil("the sellers run", () -> sales.getCount() == 0);
+    Sql.execute(first, "ALTER TABLE stock ADD FOREIGN KEY (id) REFERENCES items");
+  } finally {
+    isAdded.set(true);
+  }
+  sellers.forEach(CompletableFuture::join);
+
+  Sql.assertFails(second, "INSERT INTO stock VALUES (3)", "23503");
+  cluster.execute("DROP TABLE items CASCADE");
+}
+
+@Test
+void aTableLockPrecedesTheSnapshot() throws Exception {
     executeEach(first, "BEGIN", "LOCK TABLE stock", SELL);
     Sql.execute(second, "BEGIN");
     Sql.assertFails(second, "LOCK TABLE stock NOWAIT", "55P03");
@@ -143,7 +159,8 @@ class LeaseRoutingTest {
     Sql.execute(
         second,
         "SET lazyrep.replica = '" + (home.equals("replica-1") ? "replica-2" : "replica-1") + "'");
-    executeEach(second, "BEGIN", "INSERT INTO shows VALUES (1)");
+    cluster.waitUntil("no earlier lease includes the table", () -> Sql.startStatement(second, "INSERT INTO shows VALUES (2)").join().isEmpty());
+executeEach(second, "BEGIN", "INSERT INTO shows VALUES (1)");
 
     executeEach(first, "BEGIN ISOLATION LEVEL READ COMMITTED", "INSERT INTO shows VALUES (1)");
 
@@ -151,20 +168,33 @@ class LeaseRoutingTest {
     executeEach(first, "COMMIT", "DROP TABLE shows");
   }
 
-  private void sellWithLocks(int dispatcherNumber) {
+  /** Starts four sellers, which evaluate {@code isDone} before each sale. The commit of DDL aborts those that wait for its locks, so beside it they must accept {@code 40001}. */
+private List<CompletableFuture<Void>> startSellers(boolean acceptsConflicts, BooleanSupplier isDone) {
+  return IntStream.range(0, 4)
+      .mapToObj(index -> CompletableFuture.runAsync(() -> sellWithLocks(1 + index % 2, acceptsConflicts, isDone), task -> new Thread(task).start()))
+      .toList();
+}
+
+private void sellWithLocks(int dispatcherNumber, boolean acceptsConflicts, BooleanSupplier isDone) {
     try (Connection connection = cluster.connect(dispatcherNumber)) {
-      for (int count = 0; count < SALE_COUNT; count++) {
-        Sql.execute(connection, "BEGIN ISOLATION LEVEL READ COMMITTED");
-        int sold = Integer.parseInt(Sql.queryValue(connection, LOCK_STOCK));
-        executeEach(
-            connection, "UPDATE stock SET sold = " + (sold + 1) + " WHERE id = 1", "COMMIT");
+      while (!isDone.getAsBoolean()) {
+        try { sellOnce(connection); } catch (SQLException exception) {
+  if (!acceptsConflicts || !exception.getSQLState().equals("40001")) { throw exception; }
+  Sql.execute(connection, "ROLLBACK");
+}
       }
     } catch (SQLException exception) {
       throw new IllegalStateException(exception);
     }
   }
 
-  private static void executeEach(Connection connection, String... statements) throws SQLException {
+  private static void sellOnce(Connection connection) throws SQLException {
+  Sql.execute(connection, "BEGIN ISOLATION LEVEL READ COMMITTED");
+  int sold = Integer.parseInt(Sql.queryValue(connection, LOCK_STOCK));
+  executeEach(connection, "UPDATE stock SET sold = " + (sold + 1) + " WHERE id = 1", "COMMIT");
+}
+
+private static void executeEach(Connection connection, String... statements) throws SQLException {
     for (String statement : statements) {
       Sql.execute(connection, statement);
     }
