@@ -99,7 +99,10 @@ final class BatchPlanner {
       case FETCH, SET -> transaction.earlier();
       case EMPTY, LISTEN, UNLISTEN, DISCARD -> BatchPlan.EMPTY;
       // These lock no row, but the home checks all table locks at READ COMMITTED.
-case PREPARE, MAINTENANCE -> finish || !transaction.isReadCommitted() ? UNKNOWN_READ : planUnknownTables(facts, false, transaction);
+      case PREPARE, MAINTENANCE ->
+          finish || !transaction.isReadCommitted()
+              ? UNKNOWN_READ
+              : planUnknownTables(facts, false, transaction);
       default -> {
         List<String> tables = facts.analysis().tables();
         if (!statement.takesSnapshot()) {

@@ -39,7 +39,8 @@ final class IndirectLocks {
     boolean isAnalyzed = findAnalyzedLocks(batch);
     if (!transaction.isReadOnly(session)
         // Under the lease, a read without an analysis would count as a holder of locks.
-&& (transaction.getPlacement() instanceof LeasePlacement || session.getSetting(TrackedSetting.REPLICA).isEmpty())
+        && (transaction.getPlacement() instanceof LeasePlacement
+            || session.getSetting(TrackedSetting.REPLICA).isEmpty())
         // The analysis could wait for the transaction's own table locks.
         && !session.getLocks().hasFences()
         && ((!isAnalyzed && options.canAwaitAnalysis())

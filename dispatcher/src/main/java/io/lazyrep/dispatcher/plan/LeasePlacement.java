@@ -342,7 +342,9 @@ public final class LeasePlacement implements HomePlacement {
     ReplicaConnection fixed = session.findFixedReplica();
     if (fixed != null && home != null && fixed != home) {
       // It runs there for as long as nothing is certain to be refused.
-      boolean isCertain = !current.leasedTables().isEmpty() || locksLeasedTable()
+      boolean isCertain =
+          !current.leasedTables().isEmpty()
+              || locksLeasedTable()
               || (current.needsHome() && !transaction.runsAtReadCommitted());
       return isCertain ? Need.REQUIRED : Need.NONE;
     } else if (current.needsHome()) {
@@ -360,16 +362,16 @@ public final class LeasePlacement implements HomePlacement {
     // One that the drain waits for ends sooner where it is.
     boolean shouldMove =
         canMove && followsLease(current) && !locks.holdsAny(leases.getDrainedTables());
-    
+
     return shouldMove || locksLeasedTable() ? Need.REQUIRED : Need.NONE;
   }
 
   /** Whether the planned batch is known to write or lock a table that is leased. */
-private boolean locksLeasedTable() {
-  return !current.isOpaque() && leases.getLease().tables().overlaps(current.lockedTables());
-}
+  private boolean locksLeasedTable() {
+    return !current.isOpaque() && leases.getLease().tables().overlaps(current.lockedTables());
+  }
 
-/** Whether the certifier would refuse the writeset of {@code plan} from another replica. */
+  /** Whether the certifier would refuse the writeset of {@code plan} from another replica. */
   private boolean followsLease(BatchPlan plan) {
     TableSet tables = leases.getLease().tables().union(leases.getDrainedTables());
     if (tables.overlaps(plan.lockedTables())) {

@@ -1,7 +1,4 @@
 package io.lazyrep.dispatcher.replay;
-import io.lazyrep.dispatcher.plan.LeasePlacement;
-import io.lazyrep.dispatcher.statement.ParsedStatement;
-import io.lazyrep.sql.StatementKind;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.certification.message.Verdict;
@@ -13,11 +10,14 @@ import io.lazyrep.dispatcher.contention.ContentionControl;
 import io.lazyrep.dispatcher.freshness.RetryFences;
 import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.model.ClusterErrors;
+import io.lazyrep.dispatcher.plan.LeasePlacement;
 import io.lazyrep.dispatcher.plan.ReadCommitted;
 import io.lazyrep.dispatcher.routing.Attempt;
+import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
+import io.lazyrep.sql.StatementKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -208,10 +208,10 @@ public final class ConflictRecovery {
     retriedTables.add(table);
     cluster.metrics().recordRetry();
     transaction.leaveOptimisticLevel(session);
-if (isAutocommitDdlUnderLease()) {
-  // At snapshot isolation it would lose again to each writer whose lock it waits for.
-  transaction.setRunsAtReadCommitted(true);
-}
+    if (isAutocommitDdlUnderLease()) {
+      // At snapshot isolation it would lose again to each writer whose lock it waits for.
+      transaction.setRunsAtReadCommitted(true);
+    }
     if (!transaction.runsAtReadCommitted() && retryPolicy.needsFences(lostWriteset)) {
       waits.addFences(listWrittenTables(lostWriteset));
       if (ReadLocks.findTable(table) != null) {
@@ -246,19 +246,19 @@ if (isAutocommitDdlUnderLease()) {
   }
 
   /** Such a statement then takes its snapshot after its locks, as if it had started later. */
-private boolean isAutocommitDdlUnderLease() {
-  ParsedStatement statement = batch.findOnlyExecution();
-  return transaction.getPlacement() instanceof LeasePlacement
-      && session.supportsReadCommitted()
-      && finish
-      && !transaction.hasStarted()
-      && !transaction.isExplicit()
-      && statement != null
-      && (statement.kind() == StatementKind.DDL || statement.kind() == StatementKind.TRUNCATE)
-      && !statement.fences().tables().isEmpty();
-}
+  private boolean isAutocommitDdlUnderLease() {
+    ParsedStatement statement = batch.findOnlyExecution();
+    return transaction.getPlacement() instanceof LeasePlacement
+        && session.supportsReadCommitted()
+        && finish
+        && !transaction.hasStarted()
+        && !transaction.isExplicit()
+        && statement != null
+        && (statement.kind() == StatementKind.DDL || statement.kind() == StatementKind.TRUNCATE)
+        && !statement.fences().tables().isEmpty();
+  }
 
-/** A replay that will probably differ should fail without a wait. */
+  /** A replay that will probably differ should fail without a wait. */
   private boolean needsPermit() {
     return !transaction.runsAtReadCommitted()
         && !(transaction.hasStarted() && transaction.contention.expectsFailedMove());

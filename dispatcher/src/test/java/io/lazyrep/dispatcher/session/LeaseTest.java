@@ -281,22 +281,26 @@ class LeaseTest {
   }
 
   @Test
-void repeatsAutocommitDdlThatHasLostAtReadCommitted() {
-  leaseSeats();
-  certifier.beforeCertification = () -> {
-    certifier.commitForeignWrite("seats");
-    certifier.beforeCertification = () -> {};
-  };
+  void repeatsAutocommitDdlThatHasLostAtReadCommitted() {
+    leaseSeats();
+    certifier.beforeCertification =
+        () -> {
+          certifier.commitForeignWrite("seats");
+          certifier.beforeCertification = () -> {};
+        };
 
-  assertThat(client.query("TRUNCATE seats")).isEqualTo("C:TRUNCATE Z:I");
+    assertThat(client.query("TRUNCATE seats")).isEqualTo("C:TRUNCATE Z:I");
 
-  assertThat(getHome().requests).filteredOn(ReplicaRequest.Run.class::isInstance).map(ReplicaRequest.Run.class::cast)
-      .filteredOn(run -> run.finish() && run.home() != null)
-      .map(run -> run.start().isReadCommitted()).containsExactly(false, true);
-}
+    assertThat(getHome().requests)
+        .filteredOn(ReplicaRequest.Run.class::isInstance)
+        .map(ReplicaRequest.Run.class::cast)
+        .filteredOn(run -> run.finish() && run.home() != null)
+        .map(run -> run.start().isReadCommitted())
+        .containsExactly(false, true);
+  }
 
-@Test
-void commitsTemporaryTablesAtHomeAndEndsTheirSessionAfterATakeover() {
+  @Test
+  void commitsTemporaryTablesAtHomeAndEndsTheirSessionAfterATakeover() {
     assertThat(client.query("CREATE TEMP; UPDATE seats")).endsWith("C:UPDATE Z:I");
     assertThat(getHome().localCommitCount).isOne();
     certifier.nameHome("replica-2");

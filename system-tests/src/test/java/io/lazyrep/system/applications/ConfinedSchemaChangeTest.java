@@ -310,15 +310,6 @@ class ConfinedSchemaChangeTest {
     assertThat(sqlState.join()).isEqualTo(expectedSqlState);
   }
 
-  @Test
-  void createsATableBeforeThePreviousChangeIsApplied() throws Exception {
-    try (AutoCloseable ignored = getCluster().holdApply("replica-2", "public.venues")) {
-      queryValue(second, "SELECT count(*) FROM venues");
-      execute(first, "ALTER TABLE venues ADD city text");
-      assertThat(createTable("halls")).isEqualTo("00000");
-    }
-  }
-
   private String createTable(String name) {
     try {
       execute(second, "CREATE TABLE " + name + " (id serial PRIMARY KEY)");

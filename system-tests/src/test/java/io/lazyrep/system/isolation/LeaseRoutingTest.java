@@ -70,7 +70,8 @@ class LeaseRoutingTest {
   @Test
   void concurrentSalesAtReadCommittedAllSucceed() throws SQLException {
     AtomicInteger startedCount = new AtomicInteger();
-startSellers(false, () -> startedCount.incrementAndGet() > 4 * SALE_COUNT).forEach(CompletableFuture::join);
+    startSellers(false, () -> startedCount.incrementAndGet() > 4 * SALE_COUNT)
+        .forEach(CompletableFuture::join);
 
     assertThat(Sql.queryValue(first, READ_STOCK)).isEqualTo(Integer.toString(4 * SALE_COUNT));
     cluster.assertReplicasIdentical();
@@ -101,25 +102,31 @@ startSellers(false, () -> startedCount.incrementAndGet() > 4 * SALE_COUNT).forEa
   }
 
   @Test
-void aForeignKeyIsAddedBesideWritersAtReadCommitted() throws SQLException {
-  cluster.execute("CREATE TABLE items (id int PRIMARY KEY)", "INSERT INTO items VALUES (1), (2)");
-  AtomicBoolean isAdded = new AtomicBoolean();
-  CountDownLatch sales = new CountDownLatch(SALE_COUNT);
-  List<CompletableFuture<Void>> sellers = startSellers(true, () -> { sales.countDown(); return isAdded.get(); });
-  try {
-    cluster.waitUntil("the sellers run", () -> sales.getCount() == 0);
-    Sql.execute(first, "ALTER TABLE stock ADD FOREIGN KEY (id) REFERENCES items");
-  } finally {
-    isAdded.set(true);
+  void aForeignKeyIsAddedBesideWritersAtReadCommitted() throws SQLException {
+    cluster.execute("CREATE TABLE items (id int PRIMARY KEY)", "INSERT INTO items VALUES (1), (2)");
+    AtomicBoolean isAdded = new AtomicBoolean();
+    CountDownLatch sales = new CountDownLatch(SALE_COUNT);
+    List<CompletableFuture<Void>> sellers =
+        startSellers(
+            true,
+            () -> {
+              sales.countDown();
+              return isAdded.get();
+            });
+    try {
+      cluster.waitUntil("the sellers run", () -> sales.getCount() == 0);
+      Sql.execute(first, "ALTER TABLE stock ADD FOREIGN KEY (id) REFERENCES items");
+    } finally {
+      isAdded.set(true);
+    }
+    sellers.forEach(CompletableFuture::join);
+
+    Sql.assertFails(second, "INSERT INTO stock VALUES (3)", "23503");
+    cluster.execute("DROP TABLE items CASCADE");
   }
-  sellers.forEach(CompletableFuture::join);
 
-  Sql.assertFails(second, "INSERT INTO stock VALUES (3)", "23503");
-  cluster.execute("DROP TABLE items CASCADE");
-}
-
-@Test
-void aTableLockPrecedesTheSnapshot() throws Exception {
+  @Test
+  void aTableLockPrecedesTheSnapshot() throws Exception {
     executeEach(first, "BEGIN", "LOCK TABLE stock", SELL);
     Sql.execute(second, "BEGIN");
     Sql.assertFails(second, "LOCK TABLE stock NOWAIT", "55P03");
@@ -159,8 +166,10 @@ void aTableLockPrecedesTheSnapshot() throws Exception {
     Sql.execute(
         second,
         "SET lazyrep.replica = '" + (home.equals("replica-1") ? "replica-2" : "replica-1") + "'");
-    cluster.waitUntil("no earlier lease includes the table", () -> Sql.startStatement(second, "INSERT INTO shows VALUES (2)").join().isEmpty());
-executeEach(second, "BEGIN", "INSERT INTO shows VALUES (1)");
+    cluster.waitUntil(
+        "no earlier lease includes the table",
+        () -> Sql.startStatement(second, "INSERT INTO shows VALUES (2)").join().isEmpty());
+    executeEach(second, "BEGIN", "INSERT INTO shows VALUES (1)");
 
     executeEach(first, "BEGIN ISOLATION LEVEL READ COMMITTED", "INSERT INTO shows VALUES (1)");
 
@@ -168,20 +177,33 @@ executeEach(second, "BEGIN", "INSERT INTO shows VALUES (1)");
     executeEach(first, "COMMIT", "DROP TABLE shows");
   }
 
-  /** Starts four sellers, which evaluate {@code isDone} before each sale. The commit of DDL aborts those that wait for its locks, so beside it they must accept {@code 40001}. */
-private List<CompletableFuture<Void>> startSellers(boolean acceptsConflicts, BooleanSupplier isDone) {
-  return IntStream.range(0, 4)
-      .mapToObj(index -> CompletableFuture.runAsync(() -> sellWithLocks(1 + index % 2, acceptsConflicts, isDone), task -> new Thread(task).start()))
-      .toList();
-}
+  /**
+   * Starts four sellers, which evaluate {@code isDone} before each sale. The commit of DDL aborts
+   * those that wait for its locks, so beside it they must accept {@code 40001}.
+   */
+  private List<CompletableFuture<Void>> startSellers(
+      boolean acceptsConflicts, BooleanSupplier isDone) {
+    return IntStream.range(0, 4)
+        .mapToObj(
+            index ->
+                CompletableFuture.runAsync(
+                    () -> sellWithLocks(1 + index % 2, acceptsConflicts, isDone),
+                    task -> new Thread(task).start()))
+        .toList();
+  }
 
-private void sellWithLocks(int dispatcherNumber, boolean acceptsConflicts, BooleanSupplier isDone) {
+  private void sellWithLocks(
+      int dispatcherNumber, boolean acceptsConflicts, BooleanSupplier isDone) {
     try (Connection connection = cluster.connect(dispatcherNumber)) {
       while (!isDone.getAsBoolean()) {
-        try { sellOnce(connection); } catch (SQLException exception) {
-  if (!acceptsConflicts || !exception.getSQLState().equals("40001")) { throw exception; }
-  Sql.execute(connection, "ROLLBACK");
-}
+        try {
+          sellOnce(connection);
+        } catch (SQLException exception) {
+          if (!acceptsConflicts || !exception.getSQLState().equals("40001")) {
+            throw exception;
+          }
+          Sql.execute(connection, "ROLLBACK");
+        }
       }
     } catch (SQLException exception) {
       throw new IllegalStateException(exception);
@@ -189,12 +211,12 @@ private void sellWithLocks(int dispatcherNumber, boolean acceptsConflicts, Boole
   }
 
   private static void sellOnce(Connection connection) throws SQLException {
-  Sql.execute(connection, "BEGIN ISOLATION LEVEL READ COMMITTED");
-  int sold = Integer.parseInt(Sql.queryValue(connection, LOCK_STOCK));
-  executeEach(connection, "UPDATE stock SET sold = " + (sold + 1) + " WHERE id = 1", "COMMIT");
-}
+    Sql.execute(connection, "BEGIN ISOLATION LEVEL READ COMMITTED");
+    int sold = Integer.parseInt(Sql.queryValue(connection, LOCK_STOCK));
+    executeEach(connection, "UPDATE stock SET sold = " + (sold + 1) + " WHERE id = 1", "COMMIT");
+  }
 
-private static void executeEach(Connection connection, String... statements) throws SQLException {
+  private static void executeEach(Connection connection, String... statements) throws SQLException {
     for (String statement : statements) {
       Sql.execute(connection, statement);
     }
