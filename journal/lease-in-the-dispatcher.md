@@ -43,7 +43,7 @@ a pure function, `HeldLocks` knows what the client relies on, and `Repeatability
 
 | class | passed | the others |
 |---|---|---|
-| `RowLocksTest` | 38 of 69 | All 31 got `0A000` for DDL or a lock under `lazyrep.replica`, or found the schema that such a cleanup had left. With that cleanup fixed, 10 of 23 failed with `40001`. Those that were examined showed the unanalyzed read above. They have not run since its fix. |
+| `RowLocksTest` | 38 of 69 | All 31 got `0A000` for DDL or a lock under `lazyrep.replica`, or found the schema that such a cleanup had left. With that cleanup fixed, 10 of 23 failed with `40001`. Those that were examined showed the unanalyzed read above. After its fix, the 22 that ran again passed. |
 | `ReadCommittedTest` | 15 of 79 | 44 got that `0A000`. 19 expect that a copy followed by `TRUNCATE` or `DELETE` loses no row, which the lease no longer promises. One waits for a detached read. |
 
 ## Open
