@@ -15,7 +15,7 @@ LANGUAGE plpgsql AS $$
 BEGIN
     RETURN QUERY
     SELECT attrelid::regclass, attname,
-        format($sql$%I >= 16384 AND CASE WHEN %s THEN %I::text ~ %L END$sql$,
+        format($sql$%1$I >= 16384 AND CASE WHEN %3$I IS NULL THEN false WHEN %2$s THEN %3$I::text ~ %4$L END$sql$,
             key_column, CASE WHEN only_own_rows THEN 'lazyrep_internal.is_own_row(tableoid, ctid, xmin)' ELSE 'true' END,
             attname, pattern),
         owner_column
