@@ -1,4 +1,6 @@
-# Identity values after a rollback inside a routine (partly open)
+# Identity values after a rollback inside a routine
+
+[Native leases](native-leases.md) have since replaced the mechanism on this page, and closed its open cases.
 
 Found by two models that retested the identity fixes for partitioned tables.
 

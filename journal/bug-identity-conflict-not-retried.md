@@ -1,5 +1,7 @@
 # The 40001 of an identity trigger was not retried
 
+[Native leases](native-leases.md) have since replaced the mechanism on this page, and closed its open cases.
+
 Found by a model that tested isolation.
 
 | | |

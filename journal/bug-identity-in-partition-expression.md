@@ -1,5 +1,7 @@
 # Valid inserts failed if a partition key was an expression of an identity column
 
+[Native leases](native-leases.md) have since replaced the mechanism on this page, and closed its open cases.
+
 Found by a model that tested clients.
 
 **Symptom.** With `PARTITION BY LIST ((id % 2))` and one rolled-back draw, every `INSERT` got `23514`.

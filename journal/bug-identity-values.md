@@ -1,5 +1,7 @@
 # Identity columns gave duplicates, replaced an explicit value, or ignored setval
 
+[Native leases](native-leases.md) have since replaced the mechanism on this page, and closed its open cases.
+
 Found by a model that tested isolation. Partly fixed.
 
 An identity default draws from the replica's own storage, and a row trigger exchanges that value for a shared one.

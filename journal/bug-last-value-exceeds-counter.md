@@ -1,4 +1,6 @@
-# `last_value` of an identity sequence can exceed its counter (open)
+# `last_value` of an identity sequence can exceed its counter
+
+[Native leases](native-leases.md) have since replaced the mechanism on this page, and closed its open cases.
 
 Found by a model that tested the operator's tools.
 

@@ -1,11 +1,11 @@
-# `lastval()` returns the value of a dropped sequence (open)
+# `lastval()` returned the value of a dropped sequence
 
 Found by a model that tested clients.
 
-**Symptom.** After `nextval` and `DROP SEQUENCE`, `lastval()` returns the drawn value. PostgreSQL 15 and 18 raise `55000`.
+**Symptom.** After `nextval` and `DROP SEQUENCE`, `lastval()` returned the drawn value. PostgreSQL 15 and 18 raise `55000`.
 
-**Cause.** The value is a session variable, and `SequenceCalls.getLastValue` does not check that its sequence exists.
+**Cause.** The value is a session variable, and nothing checked that its sequence exists.
 
-**Option, not built.** Look the sequence up in the transaction's backend at each call.
+**Fix.** `lazyrep_get_last_draw` looks the sequence up by its key, among the shared ones and then among all.
 
-**Test.** The expected failure `sql_outcomes_differ_from_one_server.py`.
+**Test.** `SequenceLeaseTest.droppingTheLastDrawnSequenceMakesLastvalUndefined`.

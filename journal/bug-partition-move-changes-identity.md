@@ -1,5 +1,7 @@
 # A row that moved to another partition got another identity value
 
+[Native leases](native-leases.md) have since replaced the mechanism on this page, and closed its open cases.
+
 Found by a model that tested clients.
 
 **Symptom.** A transaction inserted a row, rolled a failed `INSERT` back to a savepoint, and updated the first row's

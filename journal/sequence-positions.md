@@ -73,6 +73,8 @@ it. A dropped counter stays for 1,024 further drops, and a backup keeps those th
 
 ## Identity columns
 
+[Native leases](native-leases.md) have replaced this design.
+
 Two observations of `currval` cannot tell two draws of this backend from one draw after those of others,
 or after a cache refill. `pg_stat_get_xact_blocks_fetched` can: it counts this backend's reads of the
 sequence. Only a `WITH` query that inserts twice into one table while others draw remains ambiguous, and

@@ -2,8 +2,6 @@
 
 Trigger: a function in an INSERT into orders catches a failed INSERT into holds, inserts another hold, and reads currval
   of orders.
-Former cause: store_identity_state marks the state of orders is_outdated, so assign_pending_identities skips its running
-  row.
 """
 
 import pytest

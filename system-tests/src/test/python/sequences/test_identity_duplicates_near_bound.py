@@ -3,10 +3,7 @@
 Triggers: (function) the first INSERT fails after its default was drawn, and the next INSERT calls a function that
   inserts into the same table. (with_query) another session inserts an explicit id while a statement that inserts twice,
   through a WITH query, is between its two draws.
-Expected: unique ids, or 40001. On failure: the outer row keeps its native value, which the counter also gives to the
-  inner row.
-Hazard: an alignment (identity.sql) that moves the storage back behind native values that are drawn but not exchanged.
-  begin_identity_statement and find_unobserved_draws do not detect a draw that repeats a native value.
+Expected: unique ids, or 40001.
 """
 
 import concurrent.futures

@@ -2,8 +2,6 @@
 
 Trigger: in a routine, an INSERT into an identity table succeeds, a second one fails and is caught, and a row is
   inserted into another identity table. No partitions are needed.
-Former cause: the other table's observation makes are_identity_states_current true again, so assign_pending_identities
-  takes the failed row's native value for a running row, and draws.
 """
 
 import pytest

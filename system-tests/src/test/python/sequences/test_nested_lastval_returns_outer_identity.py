@@ -1,14 +1,8 @@
-"""In a function that an INSERT into orders calls, lastval() ignores the function's own INSERT.
-
-Cause: the outer row gets its shared value only when lastval() asks for it.
-"""
+"""In a function that an INSERT into orders calls, lastval() ignores the function's own INSERT."""
 
 import pytest
 
-from support.known_issues import known_issue
 
-
-@known_issue(r"lastval\(\) is")
 @pytest.mark.cluster(replicas=1, dispatchers=1)
 def test_nested_lastval_returns_outer_identity(cluster):
     cluster.retry_transaction("""

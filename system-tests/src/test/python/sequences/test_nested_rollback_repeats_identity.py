@@ -1,16 +1,13 @@
 """An identity column stores a value that nextval has already returned to another session.
 
-Trigger: a row's expression inserts into the same table in a block that rolls back. Cause (inferred): the rollback
-  removes the outer row's pending entry, so its native value counts as explicit.
+Trigger: a row's expression inserts into the same table in a block that rolls back.
 """
 
 import pytest
 
-from support.known_issues import known_issue
 from support.sql import execute
 
 
-@known_issue(r"orders \(id, seat\):")
 @pytest.mark.cluster(dispatchers=1)
 def test_nested_rollback_repeats_identity(cluster):
     first, second = cluster.connect(replica=1), cluster.connect(replica=2)

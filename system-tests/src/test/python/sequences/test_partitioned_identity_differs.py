@@ -1,15 +1,12 @@
 """In a partitioned table with an identity column, a moved row gets another id, and valid inserts get 23514.
 
-Triggers and causes: - A routine's loop repeats a WITH statement that moves and inserts rows, and catches a failure of
-  it. refresh_identity_states (identity.sql) cannot tell the iterations apart, and keeps an outdated observation. - The
-  native and the shared value belong to different partitions. fit_partition skips its check if only other columns are in
-  key expressions, or if a key's function needs the client's search_path.
+Triggers: a routine's loop repeats a WITH statement that moves and inserts rows, and catches a failure of it. The
+  replica's storage and the counter belong to different partitions, and only other columns are in key expressions, or a
+  key's function needs the client's search_path.
 """
 
 import psycopg2.errors
 import pytest
-
-from support.known_issues import known_issue
 
 SCHEMA = """
 CREATE TABLE orders (id {id_type}, state text, fan text NOT NULL, PRIMARY KEY (id, state)) PARTITION BY LIST (state);
@@ -58,7 +55,6 @@ INSERTS_BY_TABLE = {
 }
 
 
-@known_issue(r"((order \d+ became order \d+|the INSERT into (sales|tickets) got 23514)(; )?)+$")
 @pytest.mark.cluster(dispatchers=1)
 def test_partitioned_identity_differs(cluster):
     cluster.retry_transaction(SCHEMA.format(id_type="int GENERATED ALWAYS AS IDENTITY"))

@@ -2,16 +2,13 @@
 
 On one server it changes only the new storage, which the rollback discards.
 Trigger: after the values 1 to 10: BEGIN; ALTER SEQUENCE; setval to 1; ROLLBACK.
-Cause: follow_altered_sequences keeps the shared counter, which no rollback restores.
 """
 
 import pytest
 
-from support.known_issues import known_issue
 from support.sql import execute
 
 
-@known_issue("the value after 1 to 10 is 2$")
 @pytest.mark.cluster(replicas=1, dispatchers=1)
 def test_setval_outlives_rolled_back_alter(cluster):
     cluster.retry_transaction("CREATE SEQUENCE numbers")

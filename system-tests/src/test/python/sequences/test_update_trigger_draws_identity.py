@@ -3,7 +3,6 @@
 Trigger 1: a routine catches a failed INSERT into seats, inserts into orders and updates seats. lastval() then belongs
   to seats, so a payment references another order. Trigger 2: a row's expression updates the table in a block that rolls
   back; currval differs from the row's id.
-Former cause: refresh_identity_states calls begin_identity_statement, which calls exchange_value at depth > 1.
 """
 
 import pytest

@@ -2,17 +2,13 @@
 
 On one server it changes only the new storage, which the rollback discards.
 Trigger: after the values 1 to 10: BEGIN; ALTER SEQUENCE ... MAXVALUE 10 CYCLE; nextval; ROLLBACK.
-Cause: follow_altered_sequences keeps the shared counter, and CounterTable.drawValues moves it under the uncommitted
-  definition.
 """
 
 import pytest
 
-from support.known_issues import known_issue
 from support.sql import execute
 
 
-@known_issue(r"the value after 1 to 10 is \d+$")
 @pytest.mark.cluster(replicas=1, dispatchers=1)
 def test_wraparound_outlives_rolled_back_alter(cluster):
     cluster.retry_transaction("CREATE SEQUENCE numbers")

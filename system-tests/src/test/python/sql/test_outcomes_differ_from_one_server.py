@@ -39,7 +39,7 @@ def check_equal_key_change(cluster):
 
 
 def check_lastval(cluster):
-    """lastval() follows DROP SEQUENCE. SequenceCalls.getLastValue does not check that the sequence exists."""
+    """lastval() follows DROP SEQUENCE."""
     with contextlib.closing(cluster.connect_with_retry()) as connection:
         retry_transaction(connection, "SELECT nextval('counter')")
         retry_transaction(connection, "DROP SEQUENCE counter")
@@ -77,8 +77,7 @@ def check_unrelated_cast(cluster):
     return None
 
 
-@known_issue(r"((lastval survived DROP SEQUENCE"
-             r"|pipelined (LOCK|DECLARE) got 25P01|CREATE INDEX got 0A000 for the cast)(; )?)+$")
+@known_issue(r"((pipelined (LOCK|DECLARE) got 25P01|CREATE INDEX got 0A000 for the cast)(; )?)+$")
 def test_outcomes_differ_from_one_server():
     bin_directory = os.environ.get("LAZYREP_POSTGRES_BIN")
     settings = {"postgres.bin_directory": bin_directory} if bin_directory else {}

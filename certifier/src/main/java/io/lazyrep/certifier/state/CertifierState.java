@@ -170,6 +170,8 @@ public final class CertifierState {
           read.sequence().counterName(), () -> counters.readPosition(read.sequence()));
     } else if (command instanceof Command.ReturnValues values) {
       counters.returnValues(values);
+    } else if (command instanceof Command.ReturnFirstValues values) {
+      counters.returnFirstValues(values);
     } else if (command instanceof Command.ResumeCounters) {
       counters.resumeCounters();
     } else if (command instanceof Command.DropCounters drop) {

@@ -167,7 +167,7 @@ final class CounterTable {
         BigInteger.valueOf(position.value()).add(position.isCalled() ? step : BigInteger.ZERO);
     if (first.compareTo(end) == step.signum()) {
       if (!sequence.cycles()) {
-        return new CommandResult.Grant(0, 0, 0, position.epoch(), false, false);
+        return new CommandResult.Grant(0, 0, 0, position, false, false);
       }
       first = BigInteger.valueOf(ascends ? sequence.minValue() : sequence.maxValue());
     }
@@ -187,14 +187,22 @@ final class CounterTable {
         first.longValueExact(),
         count.longValueExact(),
         changeNumber,
-        position.epoch(),
+        position,
         previous != null && !previous.session().equals(draw.session()),
         previous != null && previous.committedVersion() == committedVersion);
   }
 
   void returnValues(Command.ReturnValues command) {
-    if (getField(Field.CHANGE_NUMBER, command.counterName()) == command.changeNumber()) {
-      storePosition(command.counterName(), command.lastUsedValue(), true);
+    restorePosition(command.counterName(), command.changeNumber(), command.lastUsedValue(), true);
+  }
+
+  void returnFirstValues(Command.ReturnFirstValues command) {
+    restorePosition(command.counterName(), command.changeNumber(), command.firstValue(), false);
+  }
+
+  private void restorePosition(String name, long changeNumber, long value, boolean isCalled) {
+    if (getField(Field.CHANGE_NUMBER, name) == changeNumber) {
+      storePosition(name, value, isCalled);
     }
   }
 

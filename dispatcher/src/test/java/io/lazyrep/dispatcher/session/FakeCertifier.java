@@ -237,7 +237,15 @@ final class FakeCertifier implements CertifierClient {
     if (command instanceof Command.DrawValues draw) {
       long firstValue = draw.sequence().origin().value();
       return answer(
-          () -> new CommandResult.Grant(firstValue, draw.count(), 0, 0, false, false), callback);
+          () ->
+              new CommandResult.Grant(
+                  firstValue,
+                  draw.count(),
+                  0,
+                  new CommandResult.Position(firstValue, false, 0, false),
+                  false,
+                  false),
+          callback);
     }
     Command.ClaimHome claim = (Command.ClaimHome) command;
     return answer(

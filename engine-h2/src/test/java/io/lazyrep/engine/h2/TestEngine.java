@@ -97,7 +97,14 @@ final class TestEngine implements AutoCloseable {
       long value = sequence.origin().value() + number * sequence.increment();
       long count = value < sequence.minValue() || value > sequence.maxValue() ? 0 : 1;
       ((Consumer<CommandResult>) arguments[1])
-          .accept(new CommandResult.Grant(value, count, 0, 0, false, false));
+          .accept(
+              new CommandResult.Grant(
+                  value,
+                  count,
+                  0,
+                  new CommandResult.Position(value, false, 0, false),
+                  false,
+                  false));
     }
   }
 

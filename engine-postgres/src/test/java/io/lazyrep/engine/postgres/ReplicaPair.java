@@ -67,23 +67,28 @@ final class ReplicaPair implements BeforeAllCallback, BeforeEachCallback, AfterA
       client.setNoticeListener(this::answerCall);
     }
 
-    /** Stands in for the agent and the certifier's counter of object ids. */
+    /** Stands in for the agent. It counts object ids, and grants identity values from 1 on. */
     private void answerCall(ByteBuf message) {
       ErrorFields notice = ErrorFields.read(message.slice().skipBytes(WireFormat.HEADER_BYTES));
-      if (TransactionCalls.isCall(notice) && notice.getMessage().startsWith("object_ids ")) {
-        long firstId =
-            NEXT_OBJECT_ID.getAndAdd(Long.parseLong(notice.getMessage().split(" ", 2)[1]));
-        Path file = connector.getSocketDirectory().resolve("reply.new");
-        try {
-          Files.writeString(file, notice.fields().get('D') + firstId);
-          Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
-          Files.move(
-              file,
-              file.resolveSibling("reply." + client.getProcessId()),
-              StandardCopyOption.ATOMIC_MOVE);
-        } catch (IOException exception) {
-          throw new UncheckedIOException(exception);
-        }
+      if (TransactionCalls.isCall(notice) && notice.getMessage().startsWith("native_lease ")) {
+        writeReply(notice, "0 100");
+      } else if (TransactionCalls.isCall(notice) && notice.getMessage().startsWith("object_ids ")) {
+        long count = Long.parseLong(notice.getMessage().split(" ", 2)[1]);
+        writeReply(notice, Long.toString(NEXT_OBJECT_ID.getAndAdd(count)));
+      }
+    }
+
+    private void writeReply(ErrorFields call, String reply) {
+      Path file = connector.getSocketDirectory().resolve("reply.new");
+      try {
+        Files.writeString(file, call.fields().get('D') + reply);
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+        Files.move(
+            file,
+            file.resolveSibling("reply." + client.getProcessId()),
+            StandardCopyOption.ATOMIC_MOVE);
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
       }
     }
 

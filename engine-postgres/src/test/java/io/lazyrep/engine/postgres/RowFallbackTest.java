@@ -216,10 +216,7 @@ class RowFallbackTest {
     PAIR.apply(PAIR.first, log);
     PAIR.apply(PAIR.second, log);
 
-    // Without the agent, the row trigger of DO ALSO cannot exchange a drawn value.
-    String insertion =
-        mode.equals("INSTEAD") ? "INSERT INTO t (n) VALUES (2)" : "INSERT INTO t VALUES (101, 2)";
-    assertThat(PAIR.getSqlState(insertion)).isEqualTo("0A000");
+    assertThat(PAIR.getSqlState("INSERT INTO t (n) VALUES (2)")).isEqualTo("0A000");
     PAIR.commit("UPDATE t SET n = 3");
     PAIR.commit("DROP RULE route ON t", "INSERT INTO t VALUES (102, 4)");
     assertThat(PAIR.queryRows("TABLE t ORDER BY id")).containsExactly("100|3", "102|4");

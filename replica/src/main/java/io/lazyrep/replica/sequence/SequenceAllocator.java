@@ -141,7 +141,7 @@ public final class SequenceAllocator {
   }
 
   /** Whether concurrent sessions draw from the sequence, so that it has gaps anyway. */
-  boolean isBusy(SequenceDefinition sequence) {
+  public boolean isBusy(SequenceDefinition sequence) {
     Counter counter = counters.getIfPresent(sequence.counterName());
     return counter != null && !isIdle(counter) && counter.score >= BUSY_SCORE;
   }
@@ -227,13 +227,13 @@ public final class SequenceAllocator {
       return CompletableFuture.completedFuture(null);
     }
     CompletableFuture<Void> completion = new CompletableFuture<>();
-    SequenceDefinition sequence = lease.getSequence();
+    String name = lease.getSequence().counterName();
     Cancellable timeout = scheduler.schedule(RETURN_TIMEOUT, () -> completion.complete(null));
+    CommandResult.Position used = unused.getUsedPosition();
     certifier.submit(
-        new Command.ReturnValues(
-            sequence.counterName(),
-            lease.getChangeNumber(),
-            unused.getNextValue() - sequence.increment()),
+        used.isCalled()
+            ? new Command.ReturnValues(name, lease.getChangeNumber(), used.value())
+            : new Command.ReturnFirstValues(name, lease.getChangeNumber(), used.value()),
         result -> {
           timeout.cancel();
           completion.complete(null);
@@ -319,7 +319,11 @@ public final class SequenceAllocator {
 
   private static SequenceLease createLease(Request request, CommandResult.Grant grant) {
     return new SequenceLease(
-        request.sequence(), grant.firstValue(), grant.count(), grant.epoch(), grant.changeNumber());
+        request.sequence(),
+        grant.previous(),
+        grant.firstValue(),
+        grant.count(),
+        grant.changeNumber());
   }
 
   /**

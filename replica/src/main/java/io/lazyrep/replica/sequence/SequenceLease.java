@@ -1,5 +1,6 @@
 package io.lazyrep.replica.sequence;
 
+import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.SequenceDefinition;
 import java.util.OptionalLong;
 
@@ -11,13 +12,21 @@ public final class SequenceLease {
   private final SequenceDefinition sequence;
   private final long epoch;
   private final long changeNumber;
+  private long previousValue;
+  private boolean isPreviousCalled;
   private long nextValue;
   private long remainingCount;
 
   SequenceLease(
-      SequenceDefinition sequence, long firstValue, long count, long epoch, long changeNumber) {
+      SequenceDefinition sequence,
+      CommandResult.Position previous,
+      long firstValue,
+      long count,
+      long changeNumber) {
     this.sequence = sequence;
-    this.epoch = epoch;
+    epoch = previous.epoch();
+    previousValue = previous.value();
+    isPreviousCalled = previous.isCalled();
     this.changeNumber = changeNumber;
     nextValue = firstValue;
     remainingCount = count;
@@ -42,8 +51,7 @@ public final class SequenceLease {
       return OptionalLong.empty();
     }
     long value = nextValue;
-    remainingCount--;
-    nextValue += sequence.increment();
+    skipValues(1);
     return OptionalLong.of(value);
   }
 
@@ -59,12 +67,31 @@ public final class SequenceLease {
     return nextValue;
   }
 
+  /** The last of the remaining values, of which there must be one. */
+  public synchronized long getLastValue() {
+    return nextValue + (remainingCount - 1) * sequence.increment();
+  }
+
+  /** The position of the counter if the remaining values had not been granted. */
+  public synchronized CommandResult.Position getUsedPosition() {
+    return new CommandResult.Position(previousValue, isPreviousCalled, epoch, false);
+  }
+
   /** Moves the next values, at most {@code maxCount}, to a new lease. */
   synchronized SequenceLease splitOff(long maxCount) {
     long count = Math.min(maxCount, remainingCount);
-    SequenceLease part = new SequenceLease(sequence, nextValue, count, epoch, NOT_RETURNABLE);
-    remainingCount -= count;
-    nextValue += count * sequence.increment();
+    SequenceLease part =
+        new SequenceLease(sequence, getUsedPosition(), nextValue, count, NOT_RETURNABLE);
+    skipValues(count);
     return part;
+  }
+
+  private void skipValues(long count) {
+    if (count > 0) {
+      remainingCount -= count;
+      nextValue += count * sequence.increment();
+      previousValue = nextValue - sequence.increment();
+      isPreviousCalled = true;
+    }
   }
 }

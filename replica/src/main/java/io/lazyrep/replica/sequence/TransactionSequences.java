@@ -67,10 +67,22 @@ public final class TransactionSequences {
       SequenceDefinition sequence,
       @Nullable Long sessionValue,
       Consumer<@Nullable SequenceLease> callback) {
+    leaseWithHeadroom(sequence, sessionValue, 0, callback);
+  }
+
+  /**
+   * As {@link #lease}, but it replaces a lease with fewer than {@code headroom} values, and
+   * requests more than that. The result can have fewer.
+   */
+  public void leaseWithHeadroom(
+      SequenceDefinition sequence,
+      @Nullable Long sessionValue,
+      int headroom,
+      Consumer<@Nullable SequenceLease> callback) {
     Usage usage = usagesByCounter.computeIfAbsent(sequence.counterName(), name -> new Usage());
     SequenceLease current = usage.lease;
     if (current != null && current.getRemainingCount() > 0) {
-      if (current.getSequence().equals(sequence)) {
+      if (current.getSequence().equals(sequence) && current.getRemainingCount() >= headroom) {
         callback.accept(current);
         return;
       }
@@ -82,7 +94,7 @@ public final class TransactionSequences {
         new SequenceAllocator.Request(
             sequence,
             session,
-            computeLeaseCount(sequence, usage.leasedCount, isBusy),
+            Math.max(computeLeaseCount(sequence, usage.leasedCount, isBusy), headroom + 1),
             sessionValue,
             minCacheNumber,
             lease -> {
@@ -114,10 +126,7 @@ public final class TransactionSequences {
       boolean isCalled,
       BooleanSupplier isAwaited,
       Consumer<Long> callback) {
-    Usage usage = usagesByCounter.remove(sequence.counterName());
-    if (usage != null && usage.lease != null) {
-      allocator.release(usage.lease);
-    }
+    releaseLease(sequence);
     long initialReleaseCount = releaseCount;
     long token = ThreadLocalRandom.current().nextLong();
     runAfterClaim(
@@ -130,6 +139,14 @@ public final class TransactionSequences {
                     () -> releaseCount == initialReleaseCount && isAwaited.getAsBoolean(),
                     action -> runAfterClaim(true, action)),
                 callback));
+  }
+
+  /** Ends the lease of {@code sequence}. The certifier applies the return before later commands. */
+  public void releaseLease(SequenceDefinition sequence) {
+    Usage usage = usagesByCounter.remove(sequence.counterName());
+    if (usage != null && usage.lease != null) {
+      allocator.release(usage.lease);
+    }
   }
 
   /** Ends the leases. The run may complete once the future has, so that no value is skipped. */

@@ -74,6 +74,10 @@ class SequenceAllocatorTest {
   }
 
   private void grantValues(long count) {
-    pendingCallbacks.remove().accept(new CommandResult.Grant(1, count, 1, 0, true, true));
+    pendingCallbacks
+        .remove()
+        .accept(
+            new CommandResult.Grant(
+                1, count, 1, new CommandResult.Position(1, false, 0, false), true, true));
   }
 }

@@ -76,6 +76,11 @@ class LaggingReplicaTest {
     compareSeeds(RandomSequences::new);
   }
 
+  @Test
+  void numbersNestedInsertsLikeOneServer() throws Exception {
+    compareSeeds(RandomNestedInserts::new);
+  }
+
   private void compareSeeds(Function<Random, StepGenerator> generatorFactory) throws Exception {
     SoftAssertions assertions = new SoftAssertions();
     long firstSeed = Long.getLong("lazyrep.first_seed", 1);

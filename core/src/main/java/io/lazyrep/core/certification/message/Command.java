@@ -117,6 +117,11 @@ public sealed interface Command {
   record ReturnValues(String counterName, long changeNumber, long lastUsedValue)
       implements Command {}
 
+  /** As {@link ReturnValues}, for the whole of a grant that has found its counter uncalled. */
+  @Tag(0x5e20)
+  record ReturnFirstValues(String counterName, long changeNumber, long firstValue)
+      implements Command {}
+
   /**
    * Implements {@code setval}, and returns the {@link CommandResult.Position}.
    *

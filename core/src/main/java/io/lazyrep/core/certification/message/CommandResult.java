@@ -27,7 +27,7 @@ public sealed interface CommandResult {
   /**
    * Consecutive values of a sequence. {@code count} is 0 if it is exhausted.
    *
-   * @param epoch as in {@link Position}
+   * @param previous the counter before this grant
    * @param followsOtherSession whether the previous grant went to another session
    * @param followsWithoutCommit whether nothing has committed since the previous grant
    */
@@ -35,7 +35,7 @@ public sealed interface CommandResult {
       long firstValue,
       long count,
       long changeNumber,
-      long epoch,
+      Position previous,
       boolean followsOtherSession,
       boolean followsWithoutCommit)
       implements CommandResult {}

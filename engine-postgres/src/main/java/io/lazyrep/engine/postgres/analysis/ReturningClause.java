@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * @param text in UTF-8, one char for each byte
  * @param extendsResult whether it adds a last column to the client's own result. That column is
  *     hexadecimal text, which is the same in both result formats.
- * @param draw present if the statement is an {@code INSERT} with exactly one
  */
 public record ReturningClause(
     long tableOid, Effect effect, String text, boolean extendsResult, @Nullable SequenceDraw draw) {
@@ -55,12 +54,7 @@ public record ReturningClause(
           case UPDATE -> Effect.UPDATE;
           case DELETE -> Effect.DELETE;
         };
-    return new ReturningClause(
-        table.oid(),
-        effect,
-        text,
-        statement.hasResult(),
-        effect == Effect.INSERT ? tree.draw : null);
+    return new ReturningClause(table.oid(), effect, text, statement.hasResult(), tree.draw);
   }
 
   /** Like {@link #create}, for a {@link LockingSelect}. */

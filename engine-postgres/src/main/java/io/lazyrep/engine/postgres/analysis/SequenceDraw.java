@@ -7,21 +7,26 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The only expression of an {@code INSERT} that draws from a sequence.
+ * The draws from sequences in a statement that runs no code of a client.
  *
- * @param isIdentity whether it is the default of an identity column in every row; otherwise it is a
- *     call of {@code nextval}
- * @param hasRow whether the statement inserts or skips at least one row, unless it fails
+ * @param sequenceOid the argument of {@link Kind#NEXTVAL}, and otherwise 0
  */
-public record SequenceDraw(long sequenceOid, boolean isIdentity, boolean hasRow) {
+public record SequenceDraw(Kind kind, long sequenceOid) {
+  public enum Kind {
+    /** An {@code INSERT} of at least one row, whose only draw is one call of {@code nextval}. */
+    NEXTVAL,
+    /** An {@code INSERT} of one row, whose only draw is the default of an identity column. */
+    IDENTITY,
+    /** Any other statement with such a default. */
+    IDENTITIES
+  }
+
   /** The OID that sequences.sql gives its replacement of {@code nextval}. */
   static final long NEXTVAL_OID = 9574;
 
   // The tree escapes spaces and braces in names, so a name can imitate only the first pattern.
   private static final Pattern ANY_DRAW =
       Pattern.compile("NEXTVALUEEXPR|:funcid\\s+" + NEXTVAL_OID + "\\s");
-  private static final Pattern IDENTITY_DEFAULT =
-      Pattern.compile("\\{TARGETENTRY\\s+:expr\\s+\\{NEXTVALUEEXPR\\s+:seqid\\s+(\\d+)");
   private static final Pattern NEXTVAL_CALL =
       Pattern.compile(
           "\\{FUNCEXPR\\s+:funcid\\s+"
@@ -29,20 +34,23 @@ public record SequenceDraw(long sequenceOid, boolean isIdentity, boolean hasRow)
               + "\\s[^{}]*\\{CONST\\s[^{}\\[]*\\["
               + "\\s+(-?\\d+)".repeat(Integer.BYTES));
   private static final Pattern ROW_SOURCE = Pattern.compile(":hasTargetSRFs\\s+true|:subquery\\s");
+  private static final Pattern VALUES_LIST = Pattern.compile(":values_lists\\s");
+  private static final Pattern INSERT_COMMAND = Pattern.compile(":commandType\\s+3\\s");
 
-  /** Returns null unless the rewritten tree in {@code treeText} has exactly one draw. */
+  /** Returns null unless the rewritten tree in {@code treeText} has one of the kinds. */
   static @Nullable SequenceDraw find(String treeText) {
-    if (ANY_DRAW.matcher(treeText).results().count() != 1) {
-      return null;
-    }
-    boolean hasRow = !ROW_SOURCE.matcher(treeText).find();
-    Matcher identity = IDENTITY_DEFAULT.matcher(treeText);
-    if (identity.find()) {
-      return new SequenceDraw(Long.parseLong(identity.group(1)), true, hasRow);
+    boolean drawsForRow =
+        ANY_DRAW.matcher(treeText).results().count() == 1
+            && INSERT_COMMAND.matcher(treeText).find()
+            && !ROW_SOURCE.matcher(treeText).find();
+    if (treeText.contains("{NEXTVALUEEXPR")) {
+      return new SequenceDraw(
+          drawsForRow && !VALUES_LIST.matcher(treeText).find() ? Kind.IDENTITY : Kind.IDENTITIES,
+          0);
     }
     Matcher call = NEXTVAL_CALL.matcher(treeText);
     // The backend compares the OID with its argument, which may differ within one shape.
-    return call.find() ? new SequenceDraw(readOid(call), false, hasRow) : null;
+    return drawsForRow && call.find() ? new SequenceDraw(Kind.NEXTVAL, readOid(call)) : null;
   }
 
   /** Returns the constant argument of each call of {@code nextval} in {@code treeText}. */

@@ -69,7 +69,7 @@ public final class AgentCalls {
     List<String> oldNames =
         changes.getOids().stream()
             .flatMap(oid -> Stream.ofNullable(current.findSequence(oid)))
-            .map(shared -> shared.sequence().definition().counterName())
+            .map(sequence -> sequence.definition().counterName())
             .toList();
     return current
         .enqueueUpdate(changes)

@@ -2,7 +2,6 @@ package io.lazyrep.engine.postgres.calls;
 
 import io.lazyrep.core.certification.message.SequenceCaches;
 import io.lazyrep.core.certification.message.SequenceDefinition;
-import io.lazyrep.engine.postgres.analysis.SequenceDraw;
 import io.lazyrep.engine.postgres.capture.CallEffects;
 import io.lazyrep.engine.postgres.changes.Step;
 import io.lazyrep.replica.sequence.SequenceAllocator;
@@ -27,7 +26,7 @@ final class SequenceCalls {
   private static final String LAST_SEQUENCE_VARIABLE = VARIABLE_PREFIX;
 
   /** The index of the first field after those of {@code describe_sequence}. */
-  private static final int ARGUMENT_INDEX = 12;
+  static final int ARGUMENT_INDEX = 12;
 
   record Sequence(String oid, String name, String key, SequenceDefinition definition) {
     static Sequence parse(String[] fields) {
@@ -50,16 +49,13 @@ final class SequenceCalls {
 
   private record SequenceAndLease(Sequence sequence, SequenceLease lease) {}
 
-  /** {@code lease} has the first value, if the agent had one at once. */
-  private record PlannedDraw(Sequence sequence, @Nullable SequenceLease lease) {}
-
   private final SequenceAllocator allocator;
   private final TransactionSequences leases;
   private final CallEffects effects;
   private final BooleanSupplier isFirstRun;
   private final Supplier<Map<String, String>> sessionVariables;
   private final Map<String, SequenceAndLease> leasesByOid = new HashMap<>();
-  private final Map<String, PlannedDraw> plannedDraws = new HashMap<>(0);
+  private final Map<String, SequenceAndLease> plannedDraws = new HashMap<>(0);
   private final Map<String, String> newVariables = new HashMap<>();
 
   SequenceCalls(
@@ -78,10 +74,9 @@ final class SequenceCalls {
   /** Replies with a value, the count of further ones and their increment, or with nothing. */
   void leaseValues(String[] fields, Consumer<String> reply, BooleanSupplier isAwaited) {
     Sequence sequence = Sequence.parse(fields);
-    String sessionValue = getCurrentValue(sequence.key());
     leases.lease(
         sequence.definition(),
-        sessionValue.isEmpty() ? null : Long.valueOf(sessionValue),
+        findSessionValue(sequence),
         lease -> {
           if (lease == null) {
             reply.accept("");
@@ -106,34 +101,21 @@ final class SequenceCalls {
   }
 
   /** See {@link TransactionCalls#planDraw}. */
-  @Nullable String planDraw(
-      SequenceRefresher.SharedSequence shared, SequenceDraw draw, boolean isFirstOfRun) {
-    Sequence sequence = shared.sequence();
-    String sessionValue = getCurrentValue(sequence.key());
+  @Nullable String planDraw(Sequence sequence) {
     // Only a busy sequence has a cache, so a value that stays unused is one gap among others.
-    SequenceLease lease =
-        isFirstOfRun && draw.hasRow()
-            ? leases.leaseFromCache(
-                sequence.definition(), sessionValue.isEmpty() ? null : Long.valueOf(sessionValue))
-            : null;
-    if (lease == null && !draw.isIdentity()) {
+    SequenceLease lease = leases.leaseFromCache(sequence.definition(), findSessionValue(sequence));
+    if (lease == null) {
       return null;
     }
-    String plan =
-        sequence.oid()
-            + ":"
-            + (draw.isIdentity() ? shared.identityColumn() : "")
-            + ":"
-            + (lease == null ? "" : Long.toString(lease.getNextValue()));
-    plannedDraws.put(plan, new PlannedDraw(sequence, lease));
+    String plan = sequence.oid() + "::" + lease.getNextValue();
+    plannedDraws.put(plan, new SequenceAndLease(sequence, lease));
     return plan;
   }
 
   /** Returns false unless {@code plan} is one of this run whose value is still unused. */
   boolean confirmPlan(String plan) {
-    PlannedDraw draw = plannedDraws.get(plan);
-    if (draw != null && draw.lease() != null) {
-      plannedDraws.remove(plan);
+    SequenceAndLease draw = plannedDraws.remove(plan);
+    if (draw != null) {
       recordDraw(draw.sequence(), draw.lease(), draw.lease().takeValue().orElseThrow());
     }
     return draw != null;
@@ -163,9 +145,10 @@ final class SequenceCalls {
 
   /** The transaction's unused values are returned first, because they are no part of the answer. */
   void readPosition(String[] fields, Consumer<String> reply) {
-    leases.releaseLeases();
+    SequenceDefinition sequence = Sequence.parse(fields).definition();
+    leases.releaseLease(sequence);
     allocator.readPosition(
-        Sequence.parse(fields).definition(),
+        sequence,
         position ->
             reply.accept(position.value() + " " + position.isCalled() + " " + position.epoch()));
   }
@@ -185,6 +168,11 @@ final class SequenceCalls {
     return getVariable(VARIABLE_PREFIX + sequenceKey);
   }
 
+  @Nullable Long findSessionValue(Sequence sequence) {
+    String value = getCurrentValue(sequence.key());
+    return value.isEmpty() ? null : Long.valueOf(value);
+  }
+
   String getLastValue() {
     return getCurrentValue(getLastSequenceKey());
   }
@@ -200,13 +188,18 @@ final class SequenceCalls {
   }
 
   private void recordDraw(Sequence sequence, SequenceLease lease, long value) {
+    recordUse(sequence, lease, value);
+    setCurrentValue(sequence.key(), value);
+  }
+
+  /** Adds {@code value}, which was taken from {@code lease}, to the transaction's effects. */
+  void recordUse(Sequence sequence, SequenceLease lease, long value) {
     recordPosition(sequence, lease.getEpoch(), value, true);
     if (lease.isFromCache() && !isFirstRun.getAsBoolean()) {
       effects.addCachedEpoch(
           sequence.name(),
           SequenceCaches.createEpochKey(sequence.definition().counterName(), lease.getEpoch()));
     }
-    setCurrentValue(sequence.key(), value);
   }
 
   private void recordPosition(Sequence sequence, long epoch, long value, boolean isCalled) {

@@ -8,14 +8,15 @@ import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.SocketAddresses;
 import io.lazyrep.core.execution.TimeoutSettings;
-import io.lazyrep.engine.postgres.analysis.SequenceDraw;
 import io.lazyrep.engine.postgres.capture.CallEffects;
 import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.replica.sequence.TransactionSequences;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -67,6 +68,11 @@ public final class TransactionCalls {
   private final Listener listener;
   private final TransactionSequences leases;
   private final SequenceCalls sequences;
+  private final NativeLeases nativeLeases;
+
+  /** See {@code detach_storage}. */
+  private final Set<String> detachedFilenodes = new HashSet<>(0);
+
   private @Nullable Long transactionId;
 
   /** The token of the call that the backend waits for. A cancelled call must get no late reply. */
@@ -95,6 +101,8 @@ public final class TransactionCalls {
     sequences =
         new SequenceCalls(
             shared.getSequences(), leases, effects, sessionVariables, listener::isFirstRun);
+    nativeLeases =
+        new NativeLeases(leases, sequences, shared::getSequenceRefresher, listener::onCallFailure);
   }
 
   public static boolean isCall(ErrorFields notice) {
@@ -113,10 +121,31 @@ public final class TransactionCalls {
     String callToken = notice.fields().getOrDefault('D', "");
     if (!callToken.isEmpty()) {
       token = callToken;
+      nativeLeases.runAfterConfirmation(() -> runCall(fields, callToken));
+    } else {
+      runCall(fields, callToken);
     }
+  }
+
+  private void runCall(String[] fields, String callToken) {
     Consumer<String> reply = text -> reply(callToken, text);
     switch (fields[0]) {
-      case "lease" -> sequences.leaseValues(fields, reply, () -> callToken.equals(token));
+      case "lease" -> {
+        nativeLeases.removeSequence(fields[1]);
+        sequences.leaseValues(fields, reply, () -> callToken.equals(token));
+      }
+      case "native_lease" -> nativeLeases.leaseValues(fields, reply);
+      case "native_filled" -> nativeLeases.recordFill(fields);
+      case "native_private" -> nativeLeases.recordPrivateSequence(fields);
+      case "native_value" -> nativeLeases.recordValue(fields);
+      case "native_sequences" -> reply.accept(String.join(" ", nativeLeases.listOids()));
+      case "native_refresh" -> replyAfterRefresh(nativeLeases.refreshStorage(fields[1]), reply);
+      case "detach" -> detachedFilenodes.add(fields[1]);
+      case "is_detached" -> reply.accept(Boolean.toString(detachedFilenodes.contains(fields[1])));
+      case "is_reversed" ->
+          reply.accept(
+              Boolean.toString(
+                  shared.getSequenceRefresher().isReversed(SequenceCalls.Sequence.parse(fields))));
       case "drawn" -> {
         if (!sequences.confirmDraw(fields[1], Long.parseLong(fields[2]))) {
           listener.onCallFailure(INVALID_LEASE);
@@ -127,8 +156,14 @@ public final class TransactionCalls {
           listener.onCallFailure(INVALID_LEASE);
         }
       }
-      case "setval" -> sequences.setValue(fields, reply, () -> callToken.equals(token));
-      case "position" -> sequences.readPosition(fields, reply);
+      case "setval" -> {
+        nativeLeases.removeSequence(fields[1]);
+        sequences.setValue(fields, reply, () -> callToken.equals(token));
+      }
+      case "position" -> {
+        nativeLeases.removeSequence(fields[1]);
+        sequences.readPosition(fields, reply);
+      }
       case "refresh" -> refreshSequences(fields, reply);
       case "current" -> sequences.setCurrentValue(fields[1], Long.parseLong(fields[2]));
       case "assigned" -> sequences.setAssignedValue(fields[1], Long.parseLong(fields[2]));
@@ -162,15 +197,13 @@ public final class TransactionCalls {
   }
 
   /**
-   * Returns the value of {@code lazyrep_internal.planned_draw} for a statement with {@code draw},
-   * or null if it would gain nothing. The transaction's schema must be the replica's current one.
-   *
-   * @param isFirstOfRun whether no earlier statement can still draw, which keeps values in order
+   * Returns the value of {@code lazyrep_internal.planned_draw} for a statement that draws from
+   * {@code sequenceOid}, or null if no value is cached. The transaction's schema must be the
+   * replica's current one.
    */
-  public @Nullable String planDraw(SequenceDraw draw, boolean isFirstOfRun) {
-    SequenceRefresher.SharedSequence sequence =
-        shared.getSequenceRefresher().findSequence(draw.sequenceOid());
-    return sequence == null ? null : sequences.planDraw(sequence, draw, isFirstOfRun);
+  public @Nullable String planDraw(long sequenceOid) {
+    SequenceCalls.Sequence sequence = shared.getSequenceRefresher().findSequence(sequenceOid);
+    return sequence == null ? null : sequences.planDraw(sequence);
   }
 
   /** Returns the session variables that changed since the last call. */
@@ -181,11 +214,12 @@ public final class TransactionCalls {
   /** As {@link TransactionSequences#releaseLeases}. The backend must have ended its statements. */
   public CompletableFuture<Void> releaseLeases() {
     sequences.discardPlans();
-    return leases.releaseLeases();
+    return nativeLeases.releaseLeases();
   }
 
   /** Must precede the release of the backend. */
   public void close() {
+    nativeLeases.rewindStorages();
     leases.close();
     if (!token.isEmpty()) {
       token = "";
@@ -195,21 +229,27 @@ public final class TransactionCalls {
 
   /** The transaction's unused values are returned first, because they are no part of a position. */
   private void refreshSequences(String[] fields, Consumer<String> reply) {
-    leases.releaseLeases();
-    shared
-        .getSequenceRefresher()
-        .refresh(Arrays.stream(fields).skip(1).filter(oid -> !oid.isEmpty()).map(Long::valueOf))
-        .whenComplete(
-            (done, failure) -> {
-              if (failure == null) {
-                reply.accept("");
-              } else {
-                listener.onCallFailure(
-                    SqlError.of(
-                        SqlError.CANNOT_CONNECT_NOW,
-                        "the replica cannot refresh a sequence: " + failure));
-              }
-            });
+    nativeLeases.releaseLeases();
+    replyAfterRefresh(
+        shared
+            .getSequenceRefresher()
+            .refresh(Arrays.stream(fields).skip(1).filter(oid -> !oid.isEmpty()).map(Long::valueOf))
+            .thenApply(done -> ""),
+        reply);
+  }
+
+  private void replyAfterRefresh(CompletableFuture<String> refresh, Consumer<String> reply) {
+    refresh.whenComplete(
+        (result, failure) -> {
+          if (failure == null) {
+            reply.accept(result);
+          } else {
+            listener.onCallFailure(
+                SqlError.of(
+                    SqlError.CANNOT_CONNECT_NOW,
+                    "the replica cannot refresh a sequence: " + failure));
+          }
+        });
   }
 
   private void replyWithTransactionId(Consumer<String> reply) {

@@ -9,9 +9,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the backend before an {@code INSERT} which column takes a sequence value, and if possible
- * that value. This saves the observation of identity sequences and the wait for the agent's reply.
- * See {@code journal/interactive-transaction-cost.md}.
+ * Tells the backend before a statement whether it draws identity values, so that it leases no more
+ * than it needs. For {@code nextval} it passes the value if possible, which saves the wait for the
+ * agent's reply. See {@code journal/interactive-transaction-cost.md}.
  */
 final class DrawPlanner {
   private static final String STORE_PLAN =
@@ -43,14 +43,23 @@ final class DrawPlanner {
 
   /** Must directly precede the Execute of a statement whose capture triggers are suspended. */
   void writePlan(SequenceDraw draw, ReplyHandler errorHandler) {
-    if (services.isSchemaChanging() || schemaEpoch != services.getSchemaEpoch()) {
-      return;
-    }
-    String plan = Objects.requireNonNull(callSource).get().planDraw(draw, !hasRunExecuted);
+    String plan =
+        switch (draw.kind()) {
+          case NEXTVAL -> planValue(draw.sequenceOid());
+          case IDENTITY -> "identity";
+          case IDENTITIES -> "identities";
+        };
     if (plan != null) {
       hasPlan = true;
       connection.writeInternalStatement(STORE_PLAN, errorHandler, plan);
     }
+  }
+
+  /** An earlier statement of the run could still draw, and would get a later value. */
+  private @Nullable String planValue(long sequenceOid) {
+    return hasRunExecuted || services.isSchemaChanging() || schemaEpoch != services.getSchemaEpoch()
+        ? null
+        : Objects.requireNonNull(callSource).get().planDraw(sequenceOid);
   }
 
   /** Must follow each Execute. After a failure, the rollback removes the plan. */

@@ -4,14 +4,16 @@
 CREATE OR REPLACE FUNCTION lazyrep_internal.get_read_sequences() RETURNS oid[] LANGUAGE sql STABLE
 RETURN coalesce(nullif(current_setting('lazyrep_internal.read_sequences', true), ''), '{}')::oid[];
 
+-- Whether the current statement can read the storage, which must then follow each of its draws.
+CREATE OR REPLACE FUNCTION lazyrep_internal.is_aligned(sequence regclass) RETURNS boolean LANGUAGE sql STABLE
+RETURN sequence::oid = ANY (
+  coalesce(nullif(current_setting('lazyrep_internal.aligned_sequences', true), ''), '{}')::oid[]);
+
 -- The agent writes the storage on its own connection, because a read-only transaction cannot. That
 -- connection does not see the new storage of a sequence that this transaction has altered.
 CREATE OR REPLACE FUNCTION lazyrep_internal.refresh_sequences(sequence_ids oid[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp @EVENT_PLANNER_SETTINGS@ AS $$
 BEGIN
-  IF current_setting('lazyrep_internal.identity_values', true) <> '' THEN
-    PERFORM lazyrep_internal.assign_pending_identities();
-  END IF;
   PERFORM lazyrep_internal.call_agent('refresh ' || array_to_string(sequence_ids, ' '));
   IF NOT current_setting('transaction_read_only')::boolean THEN
     PERFORM lazyrep_internal.align_storage(sequence) FROM lazyrep_internal.own_sequences

@@ -3,7 +3,8 @@
 --
 -- CREATE and RESTART give a sequence new storage, which only their transaction sees. Until that
 -- commits, the sequence is private and works natively, as temporary ones always do. The commit
--- registers its final state as the origin of a new counter. Any other ALTER keeps the counter.
+-- registers its final state as the origin of a new counter. Any other ALTER keeps the counter, until its
+-- transaction moves the sequence back. That detaches the new storage, which is then private too.
 
 CREATE TABLE IF NOT EXISTS lazyrep_internal.sequences (
   sequence_id oid PRIMARY KEY,
@@ -41,8 +42,8 @@ CREATE UNLOGGED SEQUENCE IF NOT EXISTS lazyrep_internal.draw_tickets CACHE 1000;
 ALTER SEQUENCE lazyrep_internal.draw_tickets START 6123456789000000000 RESTART;
 
 -- The identity column of a temporary table draws natively and has no trigger. This reports the
--- backend's last native draw if it is such a value. Every shared draw ends with a ticket, so this must
--- precede only lastval and the tickets that belong to no draw.
+-- backend's last native draw if it is such a value. Every other draw is native or ends with a ticket, so
+-- this must precede only lastval and the tickets that belong to no draw.
 CREATE OR REPLACE FUNCTION lazyrep_internal.report_temporary_draw() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   IF pg_my_temp_schema() = 0 THEN
@@ -59,6 +60,29 @@ BEGIN
   END;
 END $$;
 
+-- Whether this transaction's ALTER has copied the storage of a shared sequence. A rollback discards the copy.
+CREATE OR REPLACE FUNCTION lazyrep_internal.is_altered(sequence regclass) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  IF pg_relation_filenode(sequence) = ANY (
+    nullif(current_setting('lazyrep_internal.altered_storages', true), '')::oid[])
+  THEN
+    RETURN sequence IN (SELECT own.sequence FROM lazyrep_internal.own_sequences own);
+  END IF;
+  RETURN false;
+END $$;
+
+-- The agent knows this, because ROLLBACK TO must undo it only together with the ALTER.
+CREATE OR REPLACE FUNCTION lazyrep_internal.is_detached(sequence regclass) RETURNS boolean LANGUAGE sql
+RETURN CASE WHEN lazyrep_internal.is_altered(sequence)
+  THEN lazyrep_internal.call_agent('is_detached ' || pg_relation_filenode(sequence)::text)::boolean ELSE false END;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.detach_storage(sequence regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM lazyrep_setval(sequence, value, is_called)
+  FROM lazyrep_internal.read_position(lazyrep_internal.describe_sequence(sequence));
+  PERFORM lazyrep_internal.send_to_agent('detach ' || pg_relation_filenode(sequence));
+END $$;
+
 CREATE OR REPLACE FUNCTION lazyrep_internal.is_shared(sequence regclass) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
 BEGIN
@@ -68,27 +92,53 @@ BEGIN
       'sequence %s was created or reset after the snapshot of this transaction', sequence);
   END IF;
   RETURN EXISTS (SELECT FROM lazyrep_internal.sequences
-                 WHERE sequence_id = sequence AND filenode = pg_relation_filenode(sequence));
+                 WHERE sequence_id = sequence AND filenode = pg_relation_filenode(sequence))
+    AND NOT lazyrep_internal.is_detached(sequence);
 END $$;
 
 -- The fields that SequenceCalls.java reads, or null if the sequence is private. The name travels as
--- hexadecimal UTF-8, which no client encoding changes.
+-- hexadecimal UTF-8, which no client encoding changes. An altered sequence must not wrap its counter around.
 CREATE OR REPLACE FUNCTION lazyrep_internal.describe_sequence(sequence regclass) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
 DECLARE
   description text;
+  is_altered boolean := lazyrep_internal.is_altered(sequence);
 BEGIN
   SELECT concat_ws(' ', sequence_id, encode(convert_to(nspname || '.' || relname, 'UTF8'), 'hex'),
     sequence_key, counter_name, origin_value, is_origin_called, origin_increment,
-    seqincrement, seqmin, seqmax, seqcycle)
+    seqincrement, seqmin, seqmax, seqcycle AND NOT is_altered)
   INTO description
   FROM lazyrep_internal.sequences JOIN pg_sequence ON seqrelid = sequence_id
   JOIN pg_class c ON c.oid = sequence_id JOIN pg_namespace n ON n.oid = relnamespace
   WHERE sequence_id = sequence AND filenode = pg_relation_filenode(sequence);
   IF NOT FOUND THEN
     PERFORM lazyrep_internal.is_shared(sequence);
+  ELSIF is_altered AND lazyrep_internal.is_detached(sequence) THEN
+    RETURN NULL;
   END IF;
   RETURN description;
+END $$;
+
+-- Returns the agent's reply, which is empty if the sequence is exhausted, or null if it is private.
+CREATE OR REPLACE FUNCTION lazyrep_internal.request_lease(sequence regclass, call_name text, argument int)
+RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  description text := lazyrep_internal.describe_sequence(sequence);
+  is_altered boolean := lazyrep_internal.is_altered(sequence);
+  reply text;
+BEGIN
+  IF description IS NULL THEN
+    RETURN NULL;
+  ELSIF NOT is_altered THEN
+    RETURN lazyrep_internal.call_agent(concat_ws(' ', call_name, description, argument));
+  ELSIF NOT lazyrep_internal.call_agent('is_reversed ' || description)::boolean THEN
+    reply := lazyrep_internal.call_agent(concat_ws(' ', call_name, description, argument));
+    IF reply <> '' OR NOT (SELECT seqcycle FROM pg_sequence WHERE seqrelid = sequence) THEN
+      RETURN reply;
+    END IF;
+  END IF;
+  PERFORM lazyrep_internal.detach_storage(sequence);
+  RETURN NULL;
 END $$;
 
 -- Returns the next value of a shared sequence, or null if the sequence is private.
@@ -98,7 +148,6 @@ DECLARE
   leases jsonb := nullif(current_setting('lazyrep_internal.sequence_leases', true), '');
   storage text := pg_relation_filenode(sequence);
   lease jsonb;
-  description text;
   statement_time text := extract(epoch FROM statement_timestamp());
   reply text;
   value bigint;
@@ -115,12 +164,10 @@ BEGIN
     lease := jsonb_build_array(value, (lease -> 1)::bigint - 1, lease -> 2);
     PERFORM lazyrep_internal.send_to_agent('drawn ' || sequence::oid || ' ' || value);
   ELSE
-    description := lazyrep_internal.describe_sequence(sequence);
-    IF description IS NULL THEN
+    reply := lazyrep_internal.request_lease(sequence, 'lease', NULL);
+    IF reply IS NULL THEN
       RETURN NULL;
-    END IF;
-    reply := lazyrep_internal.call_agent('lease ' || description);
-    IF reply = '' THEN
+    ELSIF reply = '' THEN
       RAISE sequence_generator_limit_exceeded USING MESSAGE = (
         SELECT format('nextval: reached %s value of sequence "%s" (%s)',
           CASE WHEN seqincrement > 0 THEN 'maximum' ELSE 'minimum' END, relname,
@@ -137,11 +184,11 @@ BEGIN
   RETURN value;
 END $$;
 
--- For the requests that end the statement's leases. The new ticket invalidates their copies.
+-- For the requests that end the lease of a sequence. The new ticket invalidates its copy.
 CREATE OR REPLACE FUNCTION lazyrep_internal.call_agent_without_leases(request text) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM lazyrep_internal.report_temporary_draw();
+  PERFORM lazyrep_internal.report_native_draws();
   PERFORM lazyrep_nextval('lazyrep_internal.draw_tickets');
   RETURN lazyrep_internal.call_agent(request);
 END $$;
@@ -168,6 +215,14 @@ BEGIN
   -- It takes the lock of the original without reading the storage.
   PERFORM lazyrep_internal.find_native_value(sequence);
   description := lazyrep_internal.describe_sequence(sequence);
+  IF description IS NOT NULL AND lazyrep_internal.is_altered(sequence) AND (
+    SELECT lazyrep_internal.call_agent('is_reversed ' || description)::boolean
+      OR (set_value.value::numeric - counter.value) / seqincrement + set_value.is_called::int < counter.is_called::int
+    FROM pg_sequence, lazyrep_internal.read_position(description) counter WHERE seqrelid = sequence)
+  THEN
+    PERFORM lazyrep_internal.detach_storage(sequence);
+    description := NULL;
+  END IF;
   -- For a value outside the bounds, the original raises the error.
   IF description IS NOT NULL
     AND EXISTS (SELECT FROM pg_sequence WHERE seqrelid = sequence AND value BETWEEN seqmin AND seqmax)
@@ -177,9 +232,9 @@ BEGIN
   PERFORM lazyrep_setval(sequence, value, is_called);
   -- The applier can have stored a later setval since the reply.
   IF new_epoch < (lazyrep_internal.read_position(description)).epoch THEN
-    PERFORM lazyrep_internal.skip_native_value(sequence);
     PERFORM lazyrep_internal.align_storage(sequence);
   END IF;
+  PERFORM lazyrep_internal.resume_native_lease(sequence);
 END $$;
 
 -- A SECURITY DEFINER function cannot tell who called it. A column default can, and clients may not
@@ -200,14 +255,16 @@ BEGIN
     RAISE insufficient_privilege USING MESSAGE = format(
       'permission denied for sequence %s', (SELECT relname FROM pg_class WHERE oid = NEW.sequence));
   END IF;
-  IF current_setting('lazyrep_internal.identity_values', true) <> '' THEN
-    PERFORM lazyrep_internal.assign_pending_identities();
-  END IF;
-  IF NEW.value IS NULL THEN
+  IF NEW.value IS NULL AND lazyrep_internal.get_native_leases() ? NEW.sequence::oid::text THEN
+    -- The native cache has the next values.
+    PERFORM lazyrep_internal.begin_native_draws(NEW.sequence, 1, false);
+    NEW.value := lazyrep_nextval(NEW.sequence);
+    PERFORM lazyrep_internal.confirm_native_draws(NEW.sequence);
+    RETURN NEW;
+  ELSIF NEW.value IS NULL THEN
     NEW.value := lazyrep_internal.draw_value(NEW.sequence);
     IF NEW.value IS NOT NULL THEN
-      -- The statement can read the storage afterwards. See sequence-reads.sql.
-      IF NEW.sequence::oid = ANY (nullif(current_setting('lazyrep_internal.aligned_sequences', true), '')::oid[]) THEN
+      IF lazyrep_internal.is_aligned(NEW.sequence) THEN
         PERFORM lazyrep_internal.align_storage(NEW.sequence);
       END IF;
       RETURN NEW;
@@ -215,10 +272,9 @@ BEGIN
     NEW.value := lazyrep_nextval(NEW.sequence);
     NEW.is_called := true;
   ELSE
-    PERFORM lazyrep_internal.report_temporary_draw();
+    PERFORM lazyrep_internal.report_native_draws();
     PERFORM lazyrep_internal.set_value(NEW.sequence, NEW.value, NEW.is_called);
   END IF;
-  PERFORM lazyrep_internal.skip_native_value(NEW.sequence);
   IF NEW.is_called THEN
     PERFORM lazyrep_internal.send_to_agent(
       concat_ws(' ', call_name, lazyrep_internal.get_sequence_key(NEW.sequence), NEW.value));
@@ -268,7 +324,7 @@ CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_call_sequence(regclass, bigint, bo
 RETURN CASE WHEN current_setting('transaction_read_only') = 'on' THEN lazyrep_call_native_sequence($1, $2, $3)
   ELSE lazyrep_insert_sequence_call($1, $2, $3) END;
 
--- DrawPlanner.java sets planned_draw to "sequence:identity column:first value" around an INSERT. The
+-- DrawPlanner.java sets planned_draw to "sequence::first value" around an INSERT that calls nextval. The
 -- agent aborts a transaction that reports a plan which it has not made.
 CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_take_planned_value() RETURNS bigint
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -310,10 +366,7 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   reply text;
 BEGIN
-  IF current_setting('lazyrep_internal.identity_values', true) <> '' THEN
-    PERFORM lazyrep_internal.assign_pending_identities();
-  END IF;
-  PERFORM lazyrep_internal.report_temporary_draw();
+  PERFORM lazyrep_internal.report_native_draws();
   reply := lazyrep_internal.call_agent(request);
   IF reply = '' THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE = message;
@@ -342,14 +395,21 @@ CREATE OR REPLACE FUNCTION pg_catalog.currval(regclass) RETURNS bigint LANGUAGE 
 RETURN CASE WHEN (SELECT relnamespace FROM pg_class WHERE oid = $1) = pg_my_temp_schema() THEN lazyrep_currval($1)
   WHEN lazyrep_check_sequence_access($1) THEN lazyrep_get_drawn_value($1) END;
 
--- The sequence is null unless it is a committed and permanent one.
+-- The sequence is null unless it is a committed and permanent one. Dropping it makes lastval undefined.
 CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_get_last_draw(OUT value bigint, OUT sequence regclass)
-LANGUAGE sql SECURITY DEFINER
-BEGIN ATOMIC
-  SELECT lazyrep_internal.get_current_value('lastval', 'lastval is not yet defined in this session'),
-    (SELECT sequence_id::regclass FROM lazyrep_internal.sequences
-     WHERE sequence_key = (SELECT lazyrep_internal.call_agent('last_sequence')));
-END;
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  UNDEFINED_MESSAGE CONSTANT text := 'lastval is not yet defined in this session';
+  key text;
+BEGIN
+  value := lazyrep_internal.get_current_value('lastval', UNDEFINED_MESSAGE);
+  key := lazyrep_internal.call_agent('last_sequence');
+  SELECT sequence_id INTO sequence FROM lazyrep_internal.sequences JOIN pg_sequence ON seqrelid = sequence_id
+  WHERE sequence_key = key;
+  IF NOT FOUND AND NOT EXISTS (SELECT FROM pg_sequence WHERE lazyrep_internal.get_sequence_key(seqrelid) = key) THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = UNDEFINED_MESSAGE;
+  END IF;
+END $$;
 
 CREATE OR REPLACE FUNCTION pg_catalog.lastval() RETURNS bigint LANGUAGE sql
 RETURN (SELECT value FROM lazyrep_get_last_draw() WHERE lazyrep_check_sequence_access(sequence));
@@ -363,11 +423,8 @@ BEGIN
   IF description IS NULL THEN
     RETURN;
   END IF;
-  IF current_setting('lazyrep_internal.identity_values', true) <> '' THEN
-    PERFORM lazyrep_internal.assign_pending_identities();
-  END IF;
   PERFORM lazyrep_setval(sequence, value, is_called) FROM lazyrep_internal.read_position(description);
-  PERFORM lazyrep_internal.skip_native_value(sequence);
+  PERFORM lazyrep_internal.resume_native_lease(sequence);
 END $$;
 
 -- ALTER ------------------------------------------------------------------------------------------
@@ -411,7 +468,7 @@ DECLARE
   private_ids oid[] := ARRAY(
     SELECT sequence::oid FROM lazyrep_internal.own_sequences
     JOIN lazyrep_internal.sequences ON sequence_id = sequence
-    WHERE filenode <> pg_relation_filenode(sequence));
+    WHERE filenode <> pg_relation_filenode(sequence) OR lazyrep_internal.is_detached(sequence));
   sequence regclass;
   context text;
   candidate_ids oid[];
@@ -434,13 +491,16 @@ BEGIN
   LOOP
     CONTINUE WHEN pg_sequence_last_value(sequence) IS NULL
       AND sequence::oid = ANY (current_setting('lazyrep_internal.restart_candidates')::oid[]);
-    PERFORM lazyrep_internal.relink_sequence(sequence);
+    PERFORM lazyrep_internal.relink_sequence(sequence), lazyrep_set_config('lazyrep_internal.altered_storages',
+      (nullif(current_setting('lazyrep_internal.altered_storages', true), '')::oid[]
+        || pg_relation_filenode(sequence))::text, true);
     current_value := (lazyrep_internal.read_position(lazyrep_internal.describe_sequence(sequence))).value;
     IF EXISTS (SELECT FROM pg_sequence WHERE seqrelid = sequence
                AND current_value NOT BETWEEN seqmin AND seqmax) THEN
       RAISE invalid_parameter_value USING MESSAGE = format(
         'the current value (%s) of sequence %s is outside its new bounds', current_value, sequence);
     END IF;
+    PERFORM lazyrep_internal.resume_native_lease(sequence);
   END LOOP;
 END $$;
 
@@ -530,19 +590,31 @@ BEGIN
 END $$;
 
 -- As store_position, for SequenceRefresher.java. It leaves the epoch to the applier. It omits a
--- sequence that a local transaction has altered, because that can be the reader.
+-- sequence that a local transaction has altered, because that can be the reader. The storage of an identity
+-- column also moves back, because native leases leave it after values that were returned. That needs
+-- allows_rewind. With expected_value, only storage with that value moves.
 CREATE OR REPLACE FUNCTION lazyrep_internal.refresh_storage(
-  counter text, new_epoch bigint, value bigint, is_called boolean)
+  counter text, new_epoch bigint, value bigint, is_called boolean, allows_rewind boolean, expected_value bigint)
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '1ms' AS $$
 DECLARE
   target record;
 BEGIN
   FOR target IN
-    SELECT sequence_id, epoch < new_epoch OR seqcycle AS can_move_back, seqincrement > 0 AS ascends
+    SELECT sequence_id, epoch < new_epoch OR seqcycle AS can_move_back, seqincrement > 0 AS ascends,
+      EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = sequence_id AND deptype = 'i')
+        AS is_identity
     FROM lazyrep_internal.sequences JOIN pg_sequence ON seqrelid = sequence_id
     WHERE counter_name = counter AND epoch <= new_epoch AND value BETWEEN seqmin AND seqmax
   LOOP
-    IF target.can_move_back OR (is_called AND coalesce(
+    IF target.is_identity THEN
+      -- With the lock of the sequence, only fill_native_cache can hold the row, and it waits for nothing.
+      PERFORM pg_sequence_last_value(target.sequence_id), lazyrep_set_config('lock_timeout', '0', true);
+      PERFORM FROM pg_sequence WHERE seqrelid = target.sequence_id FOR SHARE;
+      PERFORM lazyrep_setval(target.sequence_id, value, is_called)
+      FROM pg_sequence_last_value(target.sequence_id) stored_value
+      WHERE (expected_value IS NULL OR expected_value = stored_value)
+        AND (allows_rewind OR (is_called AND ((value > stored_value) = target.ascends) IS NOT FALSE));
+    ELSIF target.can_move_back OR (is_called AND coalesce(
       sign(value::numeric - pg_sequence_last_value(target.sequence_id))
         = CASE WHEN target.ascends THEN 1 ELSE -1 END, true))
     THEN
@@ -561,5 +633,6 @@ REVOKE ALL ON FUNCTION
   lazyrep_internal.run_sequence_call, lazyrep_internal.relink_sequence,
   lazyrep_internal.follow_altered_sequences, lazyrep_internal.align_storage,
   lazyrep_internal.refresh_storage, lazyrep_internal.call_agent_without_leases,
-  lazyrep_internal.read_position, lazyrep_internal.set_value
+  lazyrep_internal.read_position, lazyrep_internal.set_value, lazyrep_internal.request_lease,
+  lazyrep_internal.detach_storage
 FROM PUBLIC;

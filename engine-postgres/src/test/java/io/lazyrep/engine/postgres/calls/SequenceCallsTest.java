@@ -84,7 +84,13 @@ class SequenceCallsTest {
     long count = ((Command.DrawValues) command).count();
     lastValue += count;
     callback.accept(
-        new CommandResult.Grant(lastValue - count + 1, count, lastValue, EPOCH, true, true));
+        new CommandResult.Grant(
+            lastValue - count + 1,
+            count,
+            lastValue,
+            new CommandResult.Position(lastValue - count, true, EPOCH, false),
+            true,
+            true));
     return () -> {};
   }
 }

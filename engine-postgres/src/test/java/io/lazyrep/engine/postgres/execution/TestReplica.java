@@ -86,7 +86,14 @@ final class TestReplica implements AutoCloseable {
               if (arguments[0] instanceof Command.DrawValues draw) {
                 long firstId = NEXT_OBJECT_ID.getAndAdd(draw.count());
                 ((Consumer<CommandResult>) arguments[1])
-                    .accept(new CommandResult.Grant(firstId, draw.count(), 0, 0, false, false));
+                    .accept(
+                        new CommandResult.Grant(
+                            firstId,
+                            draw.count(),
+                            0,
+                            new CommandResult.Position(firstId, false, 0, false),
+                            false,
+                            false));
                 return null;
               }
               assertThat(arguments[0]).isInstanceOf(Command.DropCounters.class);
