@@ -15,7 +15,7 @@ TEST_TIMEOUT_SECONDS = 480
 @pytest.fixture(autouse=True)
 def limit_duration():
     def raise_timeout(*_):
-        raise TimeoutError(f"the test took more than {TEST_TIMEOUT_SECONDS} s")
+        pytest.fail(f"the test took more than {TEST_TIMEOUT_SECONDS} s")
 
     signal.signal(signal.SIGALRM, raise_timeout)
     signal.alarm(TEST_TIMEOUT_SECONDS)

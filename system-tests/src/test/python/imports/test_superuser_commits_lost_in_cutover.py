@@ -11,6 +11,7 @@ Former cause: close-source.sql sets only CONNECTION LIMIT 0 and a read-only defa
 import contextlib
 import itertools
 import threading
+import time
 
 import psycopg2
 import pytest
@@ -43,6 +44,8 @@ def test_superuser_commits_lost_in_cutover(cluster):
             importer.wait_until_following()
             writer.start()
             wait_for_result(lambda: acknowledged_ids, "a commit of the writer")
+            # The import follows these commits before the cutover.
+            time.sleep(2)
             exit_code, output = run_import(cluster, source, "--cutover", "--cutover-timeout=30")
             if exit_code != 0:
                 assert not source.is_closed(), f"the cutover was refused: {output}"

@@ -217,6 +217,9 @@ class RowFallbackTest {
     PAIR.apply(PAIR.second, log);
 
     assertThat(PAIR.getSqlState("INSERT INTO t (n) VALUES (2)")).isEqualTo("0A000");
+    if (!mode.equals("INSTEAD")) {
+      assertThat(PAIR.getSqlState("INSERT INTO t VALUES (101, 2)")).isEqualTo("0A000");
+    }
     PAIR.commit("UPDATE t SET n = 3");
     PAIR.commit("DROP RULE route ON t", "INSERT INTO t VALUES (102, 4)");
     assertThat(PAIR.queryRows("TABLE t ORDER BY id")).containsExactly("100|3", "102|4");
