@@ -11,6 +11,7 @@ the machine's load and on the client's pauses, and `RestoreTest` failed intermit
 | **The difference of those counters across each command, times the table's size** | Exact for rewrites, validations and index builds. A command that can scan reads `pg_class` once more. |
 
 The weights are estimates, not measurements: 256 kB for a statement, and a factor of 100 for a table whose expressions call a user's function.
+A new relation counts twice, because it is locked under its provisional and its final id, and so do its TOAST table and indexes.
 A function that is much slower than that still delays the applier.
 
 `LargeDdlTest` checks the versions of both paths.

@@ -21,7 +21,7 @@ class LargeDdlTest {
             .certifiers(1)
             .replicas(1)
             .dispatchers(1)
-            .set(PostgresSettings.LARGE_DDL_KB.key(), 1024)
+            .set(PostgresSettings.LARGE_DDL_KB.key(), 2048)
             .set(PostgresSettings.LARGE_TRANSACTION_KB.key(), 100_000)
             .start()) {
       cluster.execute(
@@ -34,7 +34,7 @@ class LargeDdlTest {
           "ALTER TABLE big ALTER id SET NOT NULL",
           "CREATE INDEX ON big (id)",
           "ALTER TABLE big ALTER id TYPE bigint",
-          "COMMENT ON TABLE small IS 'secret';".repeat(5),
+          "COMMENT ON TABLE small IS 'secret';".repeat(9),
           "DROP TABLE big");
       cluster.runOnDirectory("backup", "--to=" + backup).requireSuccess();
     }
@@ -65,7 +65,7 @@ class LargeDdlTest {
             "internal",
             "internal",
             "schema public.small -- COMMENT ON TABLE small IS"
-                + "; COMMENT ON TABLE small IS".repeat(4),
+                + "; COMMENT ON TABLE small IS".repeat(8),
             "internal",
             "schema public.big -- DROP TABLE big");
   }
