@@ -59,9 +59,13 @@ END $$;
 -- Updates the session's currval and lastval with the draws of rows that are incomplete or have failed.
 CREATE OR REPLACE FUNCTION lazyrep_internal.report_native_draws() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  sequence_ids oid[] := string_to_array(lazyrep_internal.call_agent('native_sequences'), ' ');
+  sequence_ids oid[];
 BEGIN
-  PERFORM lazyrep_internal.report_native_value(seqrelid, false) FROM pg_sequence WHERE seqrelid = ANY (sequence_ids);
+  -- The load of an import has no agent, and so no native lease.
+  IF current_setting('lazyrep_internal.is_agent', true) = 'on' THEN
+    sequence_ids := string_to_array(lazyrep_internal.call_agent('native_sequences'), ' ');
+    PERFORM lazyrep_internal.report_native_value(seqrelid, false) FROM pg_sequence WHERE seqrelid = ANY (sequence_ids);
+  END IF;
   PERFORM lazyrep_internal.report_temporary_draw();
 END $$;
 
