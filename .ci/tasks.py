@@ -23,6 +23,8 @@ MAVEN = ["mvn", "-B", "--no-transfer-progress"]
 # The README's test command, and the modules that it runs. A class without a report fails the run.
 README_TEST_ARGUMENTS = ["test", "-Dquick", "-pl", "certifier,dispatcher,replica,engine-h2", "-am"]
 README_MODULES = {"core", "sql", "transport", "pgwire", "certifier", "dispatcher", "replica", "engine-h2"}
+# Each starts its own servers.
+LONG_CLASSES = re.compile(r"io\.lazyrep\.(system\..*|engine\.postgres\.(execution\.)?\w+)")
 # The Java tasks that run again on the newest supported PostgreSQL.
 NEWEST_POSTGRES_TASKS = re.compile(r"engine-postgres|system-tests\.applications\.|.*\.(OnSale|ImportFromCluster)Test$")
 
@@ -81,13 +83,13 @@ def list_test_classes() -> Iterator[TestClass]:
 
 
 def list_java_tasks(newest_environment: Mapping[str, str]) -> Iterator[Task]:
-    """A system test class is a task. The short classes of other modules form one task for each package."""
+    """A long class is a task. The short classes form one task for each package."""
     yield create_maven_task("readme", README_TEST_ARGUMENTS, {})
     groups = collections.defaultdict(list)
     for test_class in list_test_classes():
         module, class_name, _ = test_class
         if module not in README_MODULES:
-            group_name = class_name if module == "system-tests" else class_name.rpartition(".")[0]
+            group_name = class_name if LONG_CLASSES.fullmatch(class_name) else class_name.rpartition(".")[0]
             groups[module, re.sub(r"^io\.lazyrep\.(engine\.)?\w+", module, group_name)].append(test_class)
     for (module, name), classes in groups.items():
         arguments = ["test", "-Dquick", "-pl", module, "-am", f"-Dtest={','.join(each.qualified_name for each in classes)}",
