@@ -90,7 +90,7 @@ class ChecksumSnapshotTest {
         "CREATE TABLE fans (email text)",
         "CREATE UNIQUE INDEX older ON fans (email)",
         "CREATE INDEX newer ON fans (email text_pattern_ops)");
-    changeSecondReplica("REINDEX INDEX CONCURRENTLY older");
+    reindexSecondReplica("REINDEX INDEX CONCURRENTLY older");
     PAIR.commit(script.split("; ", -1));
 
     assertThat(PAIR.second.computeChecksums()).isEqualTo(PAIR.first.computeChecksums());
@@ -249,7 +249,7 @@ class ChecksumSnapshotTest {
             COMMENT ON COLUMN guests.id IS 'local';
             ALTER TABLE fans SET (fillfactor = 70)""");
     changeSecondReplica("VACUUM (FULL, ANALYZE) fans");
-    changeSecondReplica("REINDEX TABLE CONCURRENTLY fans");
+    reindexSecondReplica("REINDEX TABLE CONCURRENTLY fans");
 
     assertThat(PAIR.second.computeChecksums()).isEqualTo(PAIR.first.computeChecksums());
     PAIR.second.server.await(() -> session.executeScript("DROP TABLE guests"));
@@ -318,7 +318,7 @@ class ChecksumSnapshotTest {
         "CREATE TABLE fans (email text)",
         "CREATE UNIQUE INDEX older ON fans (email)",
         "CREATE UNIQUE INDEX newer ON fans (email)");
-    changeSecondReplica("REINDEX INDEX CONCURRENTLY older");
+    reindexSecondReplica("REINDEX INDEX CONCURRENTLY older");
     PAIR.commit("CREATE TABLE orders (email text REFERENCES fans (email))");
     PAIR.commit("DROP INDEX newer");
 
@@ -326,6 +326,18 @@ class ChecksumSnapshotTest {
             PAIR.queryRows(
                 "SELECT conindid::regclass FROM pg_constraint WHERE conname = 'orders_email_fkey'"))
         .containsExactly("older");
+  }
+
+  /** Runs {@code statement} with the steps of {@code IndexChange} that keep the indexes' ids. */
+  private static void reindexSecondReplica(String statement) {
+    changeSecondReplica(
+        """
+        INSERT INTO lazyrep_internal.index_changes
+        VALUES ('test', session_user, 0, '', NULL, false, 'reindexing', 0);
+        SELECT lazyrep_internal.mark_index_ids()""");
+    changeSecondReplica(statement);
+    changeSecondReplica(
+        "DELETE FROM lazyrep_internal.index_changes; SELECT lazyrep_internal.restore_index_ids()");
   }
 
   /** Runs {@code script} without the agent, and returns its open connection. */
