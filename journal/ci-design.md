@@ -47,6 +47,17 @@ conversion, and none for its timing.
 transactions a second, and the benchmark declared the run invalid because 9% and 12% changed a row, not 18%. So that rate
 needs about four cores, and tests with the on-sale get eight. Their rate and limits are unchanged.
 
+Two attempts at a whole run, on the same VM with 50 to 58% steal time, finished 2 of 432 tasks in six minutes and 7 of 443 in eight. The
+tasks then ran from two queues at once. `durations.tsv` has those times, which are about three times those of an idle machine.
+Under that load, four tests failed for their deadlines:
+
+| test | evidence |
+|---|---|
+| `MembershipTest`, nodes added under load | The cluster did not reach the on-sale's fixed rate, and 621 transactions timed out. |
+| `test_stall_follower_to_certifiers` | The stalled follower's backup took 48 s to fail, and the next one 28 s. The deadline is 90 s. |
+| `SqlCasesTest`, `row_versions_have_distinct_timestamps` | Run side by side, the code before these changes missed the 60 s too, with equally many turns (355 and 353). |
+| `test_group_waits_for_unrelated_lock` | Updates took up to 7.6 s, and the test asserts 6 s. |
+
 ## Intermittent tests
 
 | test | cause | state |

@@ -373,9 +373,11 @@ class LeaseTest extends SharedReplica {
   }
 
   private void terminateSeatLockers() {
-    assertThat(
-            queryNumber(
-                "SELECT count(lazyrep_pg_terminate_backend(pid, 30000)) FROM pg_locks WHERE relation = 'public.seats'::regclass AND mode = 'RowExclusiveLock'"))
+    String locks =
+        " FROM pg_locks WHERE relation = 'public.seats'::regclass AND mode = 'RowExclusiveLock'";
+    // The backend of an earlier transaction can still be rolling back.
+    waitUntil(() -> queryNumber("SELECT count(*)" + locks) == 1);
+    assertThat(queryNumber("SELECT count(lazyrep_pg_terminate_backend(pid, 30000))" + locks))
         .isOne();
   }
 
