@@ -44,6 +44,8 @@ class NodeHaltTest {
           Programs.createLazyrepCommand(
               "node", "--config=" + directory.resolve("lazyrep.toml"), "--id=dispatcher-1");
       Collections.replaceAll(node.command(), Main.class.getName(), FailingNode.class.getName());
+      // A release's class path lacks the test classes.
+      node.environment().put("CLASSPATH", System.getProperty("java.class.path"));
       ProgramResult result = Programs.run(node);
       assertThat(result.exitCode()).isEqualTo(70);
       assertThat(result.stderr()).contains("injected failure");

@@ -33,7 +33,7 @@ public final class LeaseRulesTest {
       new EnumMap<>(InjectedFault.class);
 
   static {
-    SCHEDULES.put(InjectedFault.ACCEPT_FOREIGN_WRITESET, Schedules::writeLeasedRowElsewhere);
+    SCHEDULES.put(InjectedFault.ACCEPT_FOREIGN_WRITESET, Schedules::submitAfterGrant);
     SCHEDULES.put(InjectedFault.ACCEPT_OLD_EPOCH, Schedules::submitAfterTakeover);
     SCHEDULES.put(InjectedFault.SKIP_CERTIFICATION_AT_HOME, Schedules::sellOnOldSnapshot);
     SCHEDULES.put(InjectedFault.SKIP_HOME_KEYS, Schedules::sellOnOldSnapshot);
@@ -98,6 +98,19 @@ public final class LeaseRulesTest {
       checkAppend("y", foreign);
       home.setApplyPaused(false);
       checkAppend("x", commit);
+    }
+
+    /** The dispatcher of the foreign writer is paused until the drain has timed out. */
+    void submitAfterGrant() {
+      CompletableFuture<Result> foreign = cluster.send(FIXED_AWAY, formatAppend("y"));
+      cluster.waitUntil(() -> !cluster.getAwayEngine().listTransactions().isEmpty());
+      network.getNode("dispatcher-2").setPaused(true);
+      cluster.run(FIRST, BEGIN, formatAppend("x"));
+      home.setApplyPaused(true);
+      network.getNode("dispatcher-2").setPaused(false);
+      network.runFor(SETTLING_TIME);
+      cluster.start(FIRST, "COMMIT");
+      checkAppend("y", foreign);
     }
 
     void submitAfterTakeover() {

@@ -56,6 +56,10 @@ final class ScriptedCluster implements Scenario {
     return engines.get(network.getNode(HOME_ID));
   }
 
+  LockingEngine getAwayEngine() {
+    return engines.get(network.getNode("replica-1"));
+  }
+
   /** Sends {@code text} without advancing the time. */
   CompletableFuture<SimulatedClient.Result> send(Session session, String text) {
     CompletableFuture<SimulatedClient.Result> result = new CompletableFuture<>();
