@@ -49,7 +49,7 @@ needs about four cores, and tests with the on-sale get eight. Their rate and lim
 
 Two attempts at a whole run, on the same VM with 50 to 58% steal time, finished 2 of 432 tasks in six minutes and 7 of 443 in eight. The
 tasks then ran from two queues at once. `durations.tsv` has those times, which are about three times those of an idle machine.
-Under that load, four tests failed for their deadlines:
+Under that load, these tests failed, apparently for their deadlines:
 
 | test | evidence |
 |---|---|
@@ -57,6 +57,8 @@ Under that load, four tests failed for their deadlines:
 | `test_stall_follower_to_certifiers` | The stalled follower's backup took 48 s to fail, and the next one 28 s. The deadline is 90 s. |
 | `SqlCasesTest`, `row_versions_have_distinct_timestamps` | Run side by side, the code before these changes missed the 60 s too, with equally many turns (355 and 353). |
 | `test_group_waits_for_unrelated_lock` | Updates took up to 7.6 s, and the test asserts 6 s. |
+| Three Python tests of online imports | The import took longer than their timeouts. |
+| `MemoryBudgetTest` twice, `EmbeddedEngineTest` once | Statements that fill a heap got `57P03`. The cause is not traced. Both classes passed later on four cores, with less load. |
 
 ## Intermittent tests
 
