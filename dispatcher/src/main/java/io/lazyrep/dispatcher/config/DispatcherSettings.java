@@ -91,7 +91,7 @@ public final class DispatcherSettings {
   public static final Setting<Boolean> HOME_LEASE =
       Setting.ofBoolean(
           "dispatcher.home_lease",
-          false,
+          true,
           "Whether locks, READ COMMITTED and DDL use the home's logged lease. For tests only.");
 
   public static final Setting<Integer> RESULT_CACHE_MB =

@@ -413,35 +413,23 @@ public final class LeasePlacement implements HomePlacement {
       if (home == null) {
         return Requirement.HOME;
       }
-      checkFixedReplica(home);
+      checkPinnedReplica(home);
     }
     return current.needsBarrier() && transaction.runsAtReadCommitted() && !hasBarrier
         ? Requirement.BARRIER
         : Requirement.NONE;
   }
 
-  private void checkFixedReplica(ReplicaConnection home) {
-    ReplicaConnection fixed = session.findFixedReplica();
-    if (fixed == null || fixed == home) {
-      return;
-    }
-    if (session.getPinnedReplica() != null) {
+  private void checkPinnedReplica(ReplicaConnection home) {
+    ReplicaConnection pinned = session.getPinnedReplica();
+    if (pinned != null && pinned != home) {
       throw new SqlErrorException(
           session.recordLoss(
               "its temporary tables or cursors are on "
-                  + fixed.getId()
+                  + pinned.getId()
                   + ", and the statement must run on the home replica "
                   + home.getId()));
     }
-    throw new SqlErrorException(
-        new SqlError(
-            "0A000",
-            "the statement must run on the home replica "
-                + home.getId()
-                + ", but lazyrep.replica is "
-                + fixed.getId(),
-            null,
-            "Reset lazyrep.replica for locks, DDL, and writes of leased tables."));
   }
 
   private TableSet getLeasedTables() {
