@@ -37,17 +37,22 @@ def read_test_cases(result: Result) -> list[TestCase]:
     cases = []
     for path in sorted(result.task.output_directory.glob("TEST-*.xml")):
         try:
-            cases += map(parse_test_case, ElementTree.parse(path).iter("testcase"))
+            for suite in ElementTree.parse(path).iter("testsuite"):
+                cases += (parse_test_case(element, suite.get("name", "")) for element in suite.iter("testcase"))
         except ElementTree.ParseError as error:
             cases.append(TestCase(path.stem, "report", 0, "failed", [f"the report is not valid XML: {error}"]))
     return cases
 
 
-def parse_test_case(element: ElementTree.Element) -> TestCase:
+def parse_test_case(element: ElementTree.Element, suite_name: str) -> TestCase:
+    class_name = element.get("classname", "")
+    # jqwik reports a class without its package.
+    if suite_name.endswith(f".{class_name}"):
+        class_name = suite_name
     lines = [line for child in element if child.tag in ("failure", "error") for line in describe_error(child)]
     skip = element.find("skipped")
     outcome = "failed" if lines else "passed" if skip is None else "xfailed" if skip.get("type") == "pytest.xfail" else "skipped"
-    return TestCase(element.get("classname", ""), element.get("name", ""), float(element.get("time", 0)), outcome, lines)
+    return TestCase(class_name, element.get("name", ""), float(element.get("time", 0)), outcome, lines)
 
 
 def describe_error(element: ElementTree.Element) -> list[str]:

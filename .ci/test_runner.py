@@ -56,6 +56,12 @@ def test_failed_test_shows_message_cause_and_line(tmp_path):
         "    Caused by: java.sql.SQLException: 40001", "    at io.lazyrep.SeatTest.sellsOnce(SeatTest.java:7)"]
 
 
+def test_property_test_is_reported_with_its_package(tmp_path):
+    (tmp_path / "TEST-FuzzTest.xml").write_text(
+        '<testsuite name="io.lazyrep.FuzzTest"><testcase classname="FuzzTest" name="decodes"/></testsuite>')
+    assert [case.class_name for case in read_test_cases(run_script(tmp_path, "true"))] == ["io.lazyrep.FuzzTest"]
+
+
 def test_summary_is_bounded_and_names_every_failure():
     lines = format_failures([Failure(f"task-{index}", ["detail"] * 100) for index in range(20)])
     assert len(lines) <= MAX_SUMMARY_LINE_COUNT
