@@ -15,6 +15,7 @@ import io.lazyrep.engine.postgres.server.PostmasterFile;
 import io.lazyrep.system.support.FaultHistory;
 import io.lazyrep.system.support.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,8 +24,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The history check with every batch applied in parallel. */
 class ParallelApplyFaultTest {
-  private static final int MAX_ROUND_COUNT = 60;
-
   /** Runs a statement at each commit of lane 1, until the server restarts. */
   private static final String ADD_TRIGGER =
       """
@@ -76,20 +75,46 @@ class ParallelApplyFaultTest {
   }
 
   @Test
+  void queuedReadersSeeNoPartialBatch() throws Exception {
+    try (TestCluster cluster = createBuilder(true).replicas(1).start()) {
+      CheckReport report = recordQueuedReaders(cluster);
+      assertThat(report.passed()).as(report::format).isTrue();
+    }
+  }
+
+  @Test
   void historyCheckCatchesSkippedSnapshotCheck() throws Exception {
     try (TestCluster cluster =
         createBuilder(true).replicas(1).injectFault(InjectedFault.SKIP_SNAPSHOT_CHECK).start()) {
-      addLaneTrigger(cluster, "replica-1", DELAY_COMMIT);
-      CheckSettings settings = new CheckSettings();
-      settings.models = List.of(ModelKind.BANK);
-      // A round can end without any snapshot between the commits of an epoch.
-      CheckReport report;
-      int roundCount = 0;
-      do {
-        report = FaultHistory.recordHistory(cluster, settings, () -> {});
-      } while (report.anomalies().isEmpty() && ++roundCount < MAX_ROUND_COUNT);
-      assertThat(report.anomalies()).extracting(Anomaly::kind).contains("wrong_total");
+      assertThat(recordQueuedReaders(cluster).anomalies())
+          .extracting(Anomaly::kind)
+          .contains("wrong_total");
     }
+  }
+
+  /**
+   * Only a reader that was queued before a commit can start between the lanes of its batch, because
+   * a later one waits for that batch. So sleeping clients delay the queue of the only connection,
+   * and one lane commits much later than the others.
+   */
+  private static CheckReport recordQueuedReaders(TestCluster cluster) throws Exception {
+    addLaneTrigger(cluster, "replica-1", "PERFORM pg_sleep(0.05);");
+    CheckSettings settings = new CheckSettings();
+    settings.models = List.of(ModelKind.BANK);
+    return FaultHistory.recordHistory(
+        cluster,
+        settings,
+        () ->
+            cluster
+                .runProgram(
+                    "pgbench",
+                    "--no-vacuum",
+                    "--client=3",
+                    "--transactions=400",
+                    "--file="
+                        + Files.writeString(
+                            cluster.getDirectory().resolve("sleep.sql"), "SELECT pg_sleep(0.005)"))
+                .requireSuccess());
   }
 
   private static void addLaneTrigger(TestCluster cluster, String replicaId, String statement)
