@@ -164,8 +164,7 @@ final class ReplicaPair implements BeforeAllCallback, BeforeEachCallback, AfterA
       } finally {
         server.await(() -> client.executeScript("ROLLBACK").thenRun(capture::close));
       }
-      return server.await(
-          () -> changes.buildWriteset(version, CapturedChanges.VersionAssigner.NONE));
+      return server.await(() -> changes.buildWriteset(version, writeset -> writeset));
     }
 
     Map<String, String> computeChecksums() {

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -19,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,17 +58,13 @@ public final class CodeIndex {
   /**
    * What the code that a statement can reach does with locks.
    *
-   * @param readsBeforeLock the result of {@link LockOrder#findReadsBeforeLock}
-   * @param isIncomplete whether dynamic SQL or new definitions can reach any other routine
+   * @param mayLockRows whether it or the code that it names can write or lock a row
    */
   public record LockUse(
-      boolean hasExceptionHandler,
       boolean catchesLockTimeout,
       boolean namesLockTimeout,
-      boolean opensCursor,
       boolean locksTable,
-      Set<String> readsBeforeLock,
-      boolean isIncomplete) {}
+      boolean mayLockRows) {}
 
   /**
    * Returns a name and a text that it stands for. The empty name stands for the routines that a
@@ -78,7 +74,7 @@ public final class CodeIndex {
   private static final String DEFINITIONS =
       """
       SELECT proname::text, concat(
-        CASE WHEN lanname NOT IN ('sql', 'plpgsql') THEN 'EXCEPTION WHEN OTHERS; CURSOR; LOCK;' END,
+        CASE WHEN lanname NOT IN ('sql', 'plpgsql') THEN 'EXCEPTION WHEN OTHERS; FOR SHARE; LOCK;' END,
         CASE WHEN proconfig::text ~ '[{,"]lock_timeout=' THEN 'lock_timeout;' END,
         (SELECT string_agg(format('%I tid;', name), ' ')
           FROM unnest(proargnames, coalesce(proallargtypes, proargtypes::oid[])) arguments (name, type_id)
@@ -150,11 +146,7 @@ public final class CodeIndex {
           .executor(Runnable::run)
           .maximumWeight(MAX_CACHED_CHARS)
           .<String, Reach>weigher(
-              (text, reach) ->
-                  text.length()
-                      + reach.sequenceOids().size()
-                      + reach.lockUse().readsBeforeLock().stream().mapToInt(String::length).sum()
-                      + ENTRY_OVERHEAD_CHARS)
+              (text, reach) -> text.length() + reach.sequenceOids().size() + ENTRY_OVERHEAD_CHARS)
           .build();
 
   private CodeIndex(
@@ -279,6 +271,11 @@ public final class CodeIndex {
     boolean observesLocks =
         search.traits.contains(CodeWords.Trait.OBSERVES_LOCKS)
             || (mayWrite && implicitCode.traits.contains(CodeWords.Trait.OBSERVES_LOCKS));
+    boolean mayLockRows =
+        mayWrite
+            || search.traits.contains(CodeWords.Trait.LOCKS_SHARED_ROWS)
+            || search.traits.contains(CodeWords.Trait.HAS_UNINDEXED_CODE)
+            || !Collections.disjoint(search.visitedNames, lockingNames);
     boolean showsAllSettings = search.traits.contains(CodeWords.Trait.SHOWS_ALL_SETTINGS);
     search.traits.addAll(implicitCode.traits);
     if (profile.kind() != StatementKind.SET && profile.kind() != StatementKind.SHOW) {
@@ -296,24 +293,10 @@ public final class CodeIndex {
         observesLocks,
         showsAllSettings,
         new LockUse(
-            search.traits.contains(CodeWords.Trait.HAS_EXCEPTION_HANDLER),
             search.traits.contains(CodeWords.Trait.CATCHES_LOCK_TIMEOUT),
             search.traits.contains(CodeWords.Trait.NAMES_LOCK_TIMEOUT),
-            search.traits.contains(CodeWords.Trait.OPENS_CURSOR),
             search.traits.contains(CodeWords.Trait.LOCKS_TABLE),
-            findReadsBeforeLock(profile, preparedText, search),
-            search.traits.contains(CodeWords.Trait.HAS_UNINDEXED_CODE) || search.hasDynamicSql()));
-  }
-
-  private Set<String> findReadsBeforeLock(StatementProfile profile, String text, Search search) {
-    if (!search.traits.contains(CodeWords.Trait.LOCKS_TABLE)) {
-      return Set.of();
-    }
-    boolean hasBody = profile.kind() == StatementKind.PROCEDURAL;
-    return LockOrder.findReadsBeforeLock(text, hasBody, search.hasDynamicSql(), textsByName)
-        .stream()
-        .map(WireFormat::decodeUtf8)
-        .collect(Collectors.toUnmodifiableSet());
+            mayLockRows));
   }
 
   private static String readText(Row row, int index) {

@@ -37,10 +37,9 @@ final class CodeWords {
     SETS_NAMED_CONSTRAINTS,
     NAMES_IMMEDIATE_MODE,
     DEFINES_CONSTRAINT_TRIGGER,
-    HAS_EXCEPTION_HANDLER,
     CATCHES_LOCK_TIMEOUT,
     NAMES_LOCK_TIMEOUT,
-    OPENS_CURSOR,
+    LOCKS_SHARED_ROWS,
     LOCKS_TABLE,
     SHOWS_ALL_SETTINGS,
     /** It can define code, or it has more than {@link CodeWords#MAX_TOKEN_COUNT} tokens. */
@@ -189,8 +188,8 @@ final class CodeWords {
               next.equals("::")
                   && (previous.equals("=") || COMPARISONS.contains(getValue(tokens, index + 3))));
         }
-        case "when" -> addTrait(Trait.HAS_EXCEPTION_HANDLER, previous.equals("exception"));
-        case "cursor", "open" -> traits.add(Trait.OPENS_CURSOR);
+        case "share" ->
+            addTrait(Trait.LOCKS_SHARED_ROWS, previous.equals("for") || previous.equals("key"));
         case "lock" -> traits.add(Trait.LOCKS_TABLE);
         case "create", "alter" -> traits.add(Trait.HAS_UNINDEXED_CODE);
         case "nowait" -> traits.add(Trait.OBSERVES_LOCKS);

@@ -105,10 +105,6 @@ public final class SessionEffects {
     return flags.contains(Flag.MAY_EXPLAIN_CREATION);
   }
 
-  public boolean hasExceptionHandler() {
-    return flags.contains(Flag.HAS_EXCEPTION_HANDLER);
-  }
-
   /** Whether it can make the results of {@code random()} in its backend predictable. */
   public boolean seedsRandom() {
     return flags.contains(Flag.SEEDS_RANDOM);

@@ -30,7 +30,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +46,6 @@ public final class Applier {
   private final Executor eventLoop;
   private final LockTableRecovery lockTable;
   private final RewriteHistory rewrites = new RewriteHistory();
-  private final ReplacementHistory replacements = new ReplacementHistory();
   private final NameHashHistory nameHashes = new NameHashHistory();
   private final PositionWriter positions = new PositionWriter();
   private final ParallelApplier parallelApplier;
@@ -172,10 +170,6 @@ public final class Applier {
 
   public RewriteHistory getRewrites() {
     return rewrites;
-  }
-
-  public ReplacementHistory getReplacements() {
-    return replacements;
   }
 
   public int getProcessId() {
@@ -308,7 +302,7 @@ public final class Applier {
   }
 
   private void recordAppliedBatch(List<CommittedWriteset> batch) {
-    replacements.recordUnlessInspected(batch);
+
     position = batch.get(batch.size() - 1).getPosition();
     incompleteBatch = null;
     getGate().open();
@@ -322,7 +316,6 @@ public final class Applier {
         .beginCommit(commit.largeId())
         .thenCompose(
             early -> {
-              replacements.recordTables(List.of(writeset));
               StepRunner runner = early.getRunner();
               runner.setBasePlanner(planner);
               return runner
@@ -364,12 +357,10 @@ public final class Applier {
               if (changesSchema
                   || batchBytes > Changes.MAX_INLINE_BYTES
                   || steps.stream().anyMatch(Step.Truncate.class::isInstance)) {
-                replacements.recordSteps(batch, steps, step -> false, getCatalog());
+
                 return applyStepwise(steps, batchBytes, changesSchema, target, mode);
               }
-              Predicate<Step> isKeyUpdate = planner.findKeyUpdates(steps, mode);
-              replacements.recordSteps(batch, steps, isKeyUpdate, getCatalog());
-              return applyPipelined(planner.planSteps(steps, mode, isKeyUpdate), target);
+              return applyPipelined(planner.planSteps(steps, mode), target);
             });
   }
 

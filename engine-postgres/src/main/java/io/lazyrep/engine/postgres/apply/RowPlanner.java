@@ -6,22 +6,16 @@ import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.catalog.TableName;
 import io.lazyrep.engine.postgres.changes.ImageArrays;
 import io.lazyrep.engine.postgres.changes.ImageArrays.Call;
-import io.lazyrep.engine.postgres.changes.RowImage;
 import io.lazyrep.engine.postgres.changes.Step;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class RowPlanner {
   static final String ANALYZE_SQL = "SELECT lazyrep_internal.analyze_if_empty($1::int8::oid)";
   private static final int MIN_ANALYZED_ROWS = 1000;
-
-  /** Each key update is a statement of its own, so a backlog merges those beyond this count. */
-  private static final int MAX_KEY_UPDATES = 16;
 
   private final Catalog catalog;
   private final Map<Long, RowStatements> statements = new ConcurrentHashMap<>();
@@ -50,25 +41,11 @@ final class RowPlanner {
    * The applier's session fires no foreign keys, so the order of tables does not matter.
    */
   List<Supplier<Call>> planSteps(List<Step> steps, ApplyMode mode) {
-    return planSteps(steps, mode, step -> false);
-  }
-
-  /** As above. {@code isKeyUpdate} is the result of {@link #findKeyUpdates}. */
-  List<Supplier<Call>> planSteps(List<Step> steps, ApplyMode mode, Predicate<Step> isKeyUpdate) {
     List<Supplier<Call>> calls = new ArrayList<>();
     Map<TableName, RowCoalescer> coalescers = new LinkedHashMap<>();
     SequencePositions positions = new SequencePositions();
     for (Step step : steps) {
-      if (step instanceof Step.Rows rows && isKeyUpdate.test(step)) {
-        RowCoalescer earlier = coalescers.remove(rows.table());
-        if (earlier != null) {
-          addRowCalls(calls, earlier.merge(), mode, earlier.keepsComputedValues());
-        }
-        Table table = getTable(rows.table());
-        String statement = Objects.requireNonNull(getStatements(table).keyUpdate());
-        List<byte[]> images = List.of(rows.deleted().get(0), rows.inserted().get(0));
-        calls.add(() -> ImageArrays.bindImages(table, statement, images, false));
-      } else if (step instanceof Step.Rows rows) {
+      if (step instanceof Step.Rows rows) {
         RowCoalescer earlier = coalescers.get(rows.table());
         // Two legacy images of one row can have different keys, so they cannot be merged.
         if (earlier != null && (!earlier.acceptsStep(rows) || earlier.keepsComputedValues())) {
@@ -109,40 +86,6 @@ final class RowPlanner {
     if (mode == ApplyMode.DIRECT) {
       addAnalysisCall(calls, rows);
     }
-  }
-
-  /**
-   * Selects the steps whose only deletion and insertion become one {@code UPDATE}, which a
-   * statement at READ COMMITTED can follow to the new row version. Several rows could swap unique
-   * values.
-   */
-  Predicate<Step> findKeyUpdates(List<Step> steps, ApplyMode mode) {
-    Set<Step> keyUpdates = Collections.newSetFromMap(new IdentityHashMap<>(0));
-    IntStream.range(1, steps.size())
-        .filter(index -> steps.get(index) instanceof Step.KeyChange change && change.isSingleRow())
-        .mapToObj(index -> steps.get(index - 1))
-        .filter(step -> step instanceof Step.Rows rows && isKeyUpdate(rows))
-        .limit(mode == ApplyMode.DIRECT ? MAX_KEY_UPDATES : 0)
-        .forEach(keyUpdates::add);
-    return keyUpdates::contains;
-  }
-
-  private boolean isKeyUpdate(Step.Rows rows) {
-    if (rows.deleted().size() != 1 || rows.inserted().size() != 1 || !rows.updated().isEmpty()) {
-      return false;
-    }
-    Table table = getTable(rows.table());
-    int[] unassignableFields =
-        IntStream.range(0, table.columns().size())
-            .filter(field -> table.columns().get(field).isAlwaysIdentity())
-            .toArray();
-    return getStatements(table).keyUpdate() != null
-        && Stream.of(rows.deleted().get(0), rows.inserted().get(0))
-                .map(image -> RowImage.parse(image, false, table.columns().size()))
-                .map(image -> image.selectFields(unassignableFields))
-                .distinct()
-                .count()
-            == 1;
   }
 
   /**

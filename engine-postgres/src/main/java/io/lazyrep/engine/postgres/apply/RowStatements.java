@@ -24,11 +24,8 @@ import org.jspecify.annotations.Nullable;
  * fails: even a built-in immutable function, such as {@code age}, can depend on settings.
  *
  * @param update null if no column can be updated in place
- * @param keyUpdate gives the row of the first image all values of the second; null if only a
- *     deletion and an insertion can
  */
-record RowStatements(
-    String delete, @Nullable String update, String insert, @Nullable String keyUpdate) {
+record RowStatements(String delete, @Nullable String update, String insert) {
   private static final String DIFFERENCE_CALL = "lazyrep_internal.raise_generated_difference()";
 
   static RowStatements create(Table table) {
@@ -42,14 +39,13 @@ record RowStatements(
 
   private static RowStatements create(Table table, boolean isLegacy) {
     String update = buildUpdate(table, isLegacy);
-    String keyUpdate = buildKeyUpdate(table);
+
     return new RowStatements(
         ImageArrays.prepareStatement(
             table,
             table.identity().isEmpty() ? buildDeleteByImage(table) : buildDelete(table, isLegacy)),
         update == null ? null : ImageArrays.prepareStatement(table, update),
-        ImageArrays.prepareStatement(table, buildInsert(table, isLegacy)),
-        keyUpdate == null ? null : ImageArrays.prepareStatement(table, keyUpdate));
+        ImageArrays.prepareStatement(table, buildInsert(table, isLegacy)));
   }
 
   private static String buildInsert(Table table, boolean isLegacy) {
@@ -157,39 +153,6 @@ record RowStatements(
             buildMissingRowCall(table),
             joinFields(storedFields, field -> quoteColumn(table, field)),
             joinFields(storedFields, field -> "u.c" + field));
-  }
-
-  private static @Nullable String buildKeyUpdate(Table table) {
-    int[] fields =
-        streamStoredFields(table)
-            .filter(field -> !table.columns().get(field).isAlwaysIdentity())
-            .toArray();
-    if (fields.length == 0 || table.needsOwnerRights() || table.hasComputedColumns()) {
-      return null;
-    }
-    String oldRow = "unnest(images[1:1]) u";
-    String lookup =
-        table.identity().isEmpty()
-            ? "coalesce((SELECT k.ctid FROM ONLY %s k WHERE %s = (SELECT %s) LIMIT 1), %s) FROM %s"
-                .formatted(
-                    table.name().toSql(),
-                    encodeRow(table, table.selectStoredRow("k")),
-                    encodeRow(table, table.selectStoredRow("u")),
-                    buildMissingRowCall(table),
-                    oldRow)
-            : buildLookup(table, false) + " FROM " + oldRow + buildAliases(table);
-    return """
-        UPDATE ONLY %s t SET %s FROM (
-          SELECT n.*, (SELECT %s) AS row_id FROM (SELECT %s) pair (images), unnest(images[2:2]) n%s
-          OFFSET 0) s
-        WHERE t.ctid = s.row_id
-        """
-        .formatted(
-            table.name().toSql(),
-            joinFields(fields, field -> quoteColumn(table, field) + " = s.c" + field),
-            lookup,
-            ImageArrays.PLACEHOLDER,
-            buildAliases(table));
   }
 
   private static String buildDelete(Table table, boolean isLegacy) {

@@ -17,17 +17,15 @@ import io.lazyrep.engine.postgres.changes.Changes;
 import io.lazyrep.engine.postgres.changes.Step;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** What a transaction has written and locked. It no longer needs the transaction's connection. */
@@ -43,14 +41,6 @@ public final class CapturedChanges {
       Map<RoundTripVerifier.Source, List<byte[]>> unknownValues,
       List<RowSizeVerifier.LargeRows> largeRows,
       List<IndexKeyVerifier.NewRows> indexedRows) {}
-
-  /** Raises the versions from which the keys of a writeset, or of a part of one, are certified. */
-  @FunctionalInterface
-  public interface VersionAssigner {
-    VersionAssigner NONE = CompletableFuture::completedFuture;
-
-    CompletableFuture<Writeset> assignVersions(Writeset writeset);
-  }
 
   /** Ends the writeset of a schema change. */
   private interface Trial {
@@ -167,11 +157,8 @@ public final class CapturedChanges {
                     || (event.kind() == CaptureEvent.DDL_END && !event.getText(0).equals("skip")));
   }
 
-  /**
-   * Whether a commit of the transaction itself is known to leave what the apply of its writeset
-   * would: it has only written, locked and notified.
-   */
-  public boolean canCommitInPlace() {
+  /** Whether it has only written rows, locked and notified. */
+  public boolean hasOnlyRows() {
     for (CaptureEvent event : events) {
       if (!event.isRowWrite()
           && !event.isRowLock()
@@ -188,23 +175,6 @@ public final class CapturedChanges {
     return true;
   }
 
-  /** Returns the tables in which it has locked existing rows. It omits rows that have spilled. */
-  public Set<String> listRowLockTables() {
-    Set<String> rootNames = new HashSet<>();
-    Consumer<CaptureEvent> collector =
-        event -> {
-          if (event.isRowLock() || (event.isRowWrite() && event.first() != null)) {
-            Optional.ofNullable(initialCatalog.findRootName(event.relationOid()))
-                .ifPresent(rootNames::add);
-          }
-        };
-    events.forEach(collector);
-    if (largeRows != null && !largeRows.isLarge()) {
-      largeRows.forEachEvent(collector);
-    }
-    return rootNames;
-  }
-
   /** As {@link DdlWork#estimateBytes}. */
   long estimateDdlBytes() {
     return changesSchema() ? DdlWork.estimateBytes(events) : 0;
@@ -217,28 +187,23 @@ public final class CapturedChanges {
   /**
    * Returns the writeset, or null if the transaction has no replicated effect. The transaction must
    * end without waiting for the result, because a schema change is first applied as a trial. The
-   * future fails with {@link SqlErrorException} if the transaction cannot commit. All keys pass
-   * through {@code assigner}.
+   * future fails with {@link SqlErrorException} if the transaction cannot commit. The writeset, or
+   * the header of a large one, passes through {@code finisher}.
    */
   public CompletableFuture<@Nullable Writeset> buildWriteset(
-      long snapshotVersion, VersionAssigner assigner) {
+      long snapshotVersion, UnaryOperator<Writeset> finisher) {
     if (largeRows == null) {
       return buildInMemory(
               snapshotVersion,
               GroupMember.of(memberships, context.applier().getCatalog(), snapshotVersion),
               this::runTrial)
-          .<@Nullable Writeset>thenCompose(
-              writeset ->
-                  writeset == null
-                      ? CompletableFuture.<@Nullable Writeset>completedFuture(null)
-                      : assigner
-                          .assignVersions(writeset)
-                          .<@Nullable Writeset>thenApply(assigned -> assigned));
+          .<@Nullable Writeset>thenApply(
+              writeset -> writeset == null ? null : finisher.apply(writeset));
     }
     // These are the samples of a failed call.
     events.removeIf(event -> event.isRowWrite() || event.isRowLock() || event.isCopiedRow());
     submission =
-        new LargeSubmission(context, new LargeSource(largeRows, snapshotVersion), assigner);
+        new LargeSubmission(context, new LargeSource(largeRows, snapshotVersion), finisher);
     return submission
         .start(keepsLocks, partWrapper)
         .<@Nullable Writeset>thenApply(
@@ -328,7 +293,7 @@ public final class CapturedChanges {
     ConflictKeyBuilder keys =
         new ConflictKeyBuilder(
             catalog, events, changesSchema, snapshotVersion, statementVersions, leasedTables);
-    List<Step> allSteps = new ArrayList<>(steps.buildWithKeyChanges());
+    List<Step> allSteps = new ArrayList<>(steps.build().steps());
     allSteps.addAll(callEffects.getSequenceBounds());
     return new Draft(
         new Changes(allSteps),

@@ -62,9 +62,6 @@ final class ConflictKeyBuilder {
     final LongOpenHashSet exclusiveKeys = new LongOpenHashSet(4);
     final LongOpenHashSet sharedKeys = new LongOpenHashSet(0);
 
-    /** The shared keys of {@code FOR KEY SHARE} locks, including those of foreign key checks. */
-    final LongOpenHashSet keyShareKeys = new LongOpenHashSet(0);
-
     /** The row keys of explicit locks, without those of the rows that are written afterwards. */
     final LongOpenHashSet unwrittenRowKeys = new LongOpenHashSet(0);
 
@@ -311,10 +308,6 @@ final class ConflictKeyBuilder {
     List<TableAccess> tables = new ArrayList<>(accesses.size());
     accesses.forEach(
         (rootName, access) -> {
-          if (access.sharedKeys.addAll(access.keyShareKeys)) {
-            // No written row implies this key, so LockHistory needs the table's name in the stream.
-            access.raiseToWrite();
-          }
           access.sharedKeys.removeAll(access.exclusiveKeys);
           if (!access.unwrittenRowKeys.isEmpty()) {
             access.sharedKeys.add(LockMarker.getKey(rootName));
@@ -350,7 +343,7 @@ final class ConflictKeyBuilder {
     if (event.kind() == CaptureEvent.FOR_UPDATE) {
       addReferenceableKeys(table, oldRecord, access.exclusiveKeys);
     } else if (event.kind() == CaptureEvent.FOR_KEY_SHARE
-        && addReferenceableKeys(table, oldRecord, access.keyShareKeys)) {
+        && addReferenceableKeys(table, oldRecord, access.sharedKeys)) {
       return;
     }
     access.mode = TableAccess.Mode.WRITE;

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +72,7 @@ final class LargeSubmission {
   private final LargeContext large;
 
   private final Source source;
-  private final CapturedChanges.VersionAssigner assigner;
+  private final UnaryOperator<Writeset> headerFinisher;
   private final long largeId = new SecureRandom().nextLong();
   private final Reservation memory = MemoryBudget.getNodeBudget().createReservation();
   private final List<TableName> truncatedTables = new ArrayList<>();
@@ -79,8 +80,8 @@ final class LargeSubmission {
   private Function<Command.AddPart, Command> partWrapper = part -> part;
   private boolean isClosed;
 
-  LargeSubmission(CaptureContext context, Source source, CapturedChanges.VersionAssigner assigner) {
-    this.assigner = assigner;
+  LargeSubmission(CaptureContext context, Source source, UnaryOperator<Writeset> headerFinisher) {
+    this.headerFinisher = headerFinisher;
     this.context = context;
     this.large = Objects.requireNonNull(context.large());
 
@@ -135,8 +136,7 @@ final class LargeSubmission {
                 source.createKeyBuilder(
                     catalog, Stream.concat(lockEvents.stream(), events.stream()).toList()));
     Map<String, LockCoverage> coarseTables = keys.findCoarseTables();
-    LargeUpload started =
-        context.awaitOnLoop(() -> assigner.assignVersions(header).thenCompose(this::createUpload));
+    LargeUpload started = context.awaitOnLoop(() -> createUpload(headerFinisher.apply(header)));
     Set<String> unchangedTables =
         Set.copyOf(context.awaitOnLoop(() -> started.begin(coarseTables)));
     // The locks keep conflicting writers away from the early apply. An idle cluster has none, so

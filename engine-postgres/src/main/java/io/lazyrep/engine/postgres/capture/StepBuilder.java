@@ -13,7 +13,6 @@ import io.lazyrep.engine.postgres.ddl.DdlResolver;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,9 +34,6 @@ final class StepBuilder {
 
   /** The step of each replicated DDL_END event. */
   private final Map<CaptureEvent, Step> ddlSteps = new HashMap<>();
-
-  /** The events of each {@link Step.Rows}, unless the transaction ran DDL. */
-  private final IdentityHashMap<Step, List<CaptureEvent>> eventsByStep = new IdentityHashMap<>();
 
   private final List<CaptureEvent> events;
   private final IndexSettingsHistory indexSettings;
@@ -80,19 +76,6 @@ final class StepBuilder {
 
   boolean changesSchema() {
     return changesSchema;
-  }
-
-  /** Like {@link #build}, with the {@link Step.KeyChange} steps. */
-  List<Step> buildWithKeyChanges() {
-    List<Step> allSteps = new ArrayList<>();
-    for (Step step : build().steps()) {
-      allSteps.add(step);
-      List<CaptureEvent> rowEvents = eventsByStep.get(step);
-      if (rowEvents != null && step instanceof Step.Rows rows) {
-        KeyChanges.findKeyChange(catalog, rows, rowEvents).ifPresent(allSteps::add);
-      }
-    }
-    return allSteps;
   }
 
   Changes build() {
@@ -139,12 +122,7 @@ final class StepBuilder {
           indexSettings
               .splitRows(rows, rowEvents)
               .forEach(
-                  (settings, part) -> {
-                    IndexSettingsHistory.writeSteps(settings, part, steps::add);
-                    if (!changesSchema) {
-                      eventsByStep.put(part, rowEvents);
-                    }
-                  });
+                  (settings, part) -> IndexSettingsHistory.writeSteps(settings, part, steps::add));
         });
     pendingRows.clear();
   }

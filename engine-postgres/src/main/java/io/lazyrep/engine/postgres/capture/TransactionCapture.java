@@ -39,8 +39,7 @@ public final class TransactionCapture {
       "SELECT * FROM lazyrep_internal.begin_row_lock_search(lazyrep_internal.unwrap_secret($1))";
   private static final String EXTRACT_ROW_LOCKS =
       "SELECT * FROM lazyrep_internal.extract_row_locks(lazyrep_internal.unwrap_secret($1),"
-          + " pg_catalog.encode(lazyrep_internal.unwrap_secret($2), 'escape'), $3::pg_catalog.pg_lsn[],"
-          + " $4::pg_catalog.bool)";
+          + " pg_catalog.encode(lazyrep_internal.unwrap_secret($2), 'escape'), $3::pg_catalog.pg_lsn[])";
   private static final String LOCK_READ_TABLE =
       "SELECT lazyrep_internal.lock_read_table(lazyrep_internal.unwrap_secret($1),"
           + " $2::pg_catalog.bytea)";
@@ -58,7 +57,6 @@ public final class TransactionCapture {
   private final CallEffects callEffects = new CallEffects();
   private @Nullable WalRanges walRanges;
   private boolean hasOnlyPlainDml = true;
-  private boolean mayHaveExplicitKeyShares;
   private @Nullable String unrecordedDdl;
   private boolean commitsConcurrentIndex;
   private @Nullable CapturedChanges lastChanges;
@@ -103,15 +101,6 @@ public final class TransactionCapture {
    * adds a query to the segment.
    */
   public void trackRowLocks(BackendConnection connection) {
-    mayHaveExplicitKeyShares = true;
-    trackRecheckLocks(connection);
-  }
-
-  /**
-   * Like {@link #trackRowLocks}, for a request that locks {@code FOR KEY SHARE} only in foreign key
-   * checks. The referencing rows give the keys of those locks, so a pruned one needs no table scan.
-   */
-  public void trackRecheckLocks(BackendConnection connection) {
     if (walRanges == null) {
       walRanges = context.walTracker().openRanges(connection);
     }
@@ -270,8 +259,7 @@ public final class TransactionCapture {
             consumer,
             context.secret(),
             context.walTracker().getStartParameter().getBytes(StandardCharsets.US_ASCII),
-            walRanges.formatBounds(),
-            mayHaveExplicitKeyShares);
+            walRanges.formatBounds());
     events.whenComplete(
         (done, failure) -> {
           if (failure != null && !(failure instanceof PostgresException)) {

@@ -272,19 +272,6 @@ public final class Catalog {
     return writes ? getLinks().expandWrite(tableSet) : List.copyOf(tableSet);
   }
 
-  /** Returns the root names of the tables that the foreign keys of {@code rootName} reference. */
-  public Set<String> listReferencedTables(String rootName) {
-    return getLinks().listReferencedTables(rootName);
-  }
-
-  /**
-   * Whether two local transactions with a common exclusive key of {@code rootName} always wait for
-   * each other. They need not for identical rows, a lossy key or a deferrable constraint.
-   */
-  public boolean hasLockForEachKey(String rootName) {
-    return getLinks().hasLockForEachKey(rootName);
-  }
-
   private TableLinks getLinks() {
     TableLinks current = links;
     if (current == null) {

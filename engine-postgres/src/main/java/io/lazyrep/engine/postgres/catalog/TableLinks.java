@@ -25,12 +25,6 @@ final class TableLinks {
   /** The trees that a write can change through a referential action. */
   private final Map<String, Set<String>> cascadeRoots = new HashMap<>();
 
-  /** The trees that the foreign keys of a tree reference. */
-  private final Map<String, Set<String>> referencedRoots = new HashMap<>();
-
-  /** The trees for which {@link Catalog#hasLockForEachKey} is false. */
-  private final Set<String> rootsWithUnlockedKeys = new HashSet<>();
-
   TableLinks(Catalog catalog) {
     KeyTypes keyTypes = new KeyTypes(catalog.types);
     List<ForeignKey> foreignKeys = new ArrayList<>();
@@ -40,10 +34,6 @@ final class TableLinks {
       if (table.isUserTable()
           && (table.hasUserTriggers() || table.hasUserExpressions() || table.hasTextImages())) {
         opaqueRoots.add(getRootName(catalog, table.oid()));
-      }
-      Table stored = catalog.findTable(table.oid());
-      if (stored != null && !hasOnlyExactImmediateKeys(stored.keys(), rows)) {
-        rootsWithUnlockedKeys.add(stored.rootName());
       }
       for (ForeignKey key : rows.foreignKeys()) {
         foreignKeys.add(key);
@@ -55,7 +45,7 @@ final class TableLinks {
     for (ForeignKey key : foreignKeys) {
       String childName = getRootName(catalog, key.tableOid());
       String parentName = getRootName(catalog, key.parentOid());
-      addLink(referencedRoots, childName, parentName);
+
       addLink(linkedRoots, childName, parentName);
       addLink(linkedRoots, parentName, childName);
       if (key.cascades()) {
@@ -70,21 +60,6 @@ final class TableLinks {
         opaqueRoots.add(childName);
       }
     }
-  }
-
-  private static boolean hasOnlyExactImmediateKeys(TableKeys keys, CatalogRows rows) {
-    return keys.rowKey() != null
-        && keys.constraintKeys().stream().noneMatch(TableKeys.KeyDefinition::isLossy)
-        && rows.indexColumns().stream()
-            .allMatch(column -> column.index().isImmediate() && !column.index().isExclusion());
-  }
-
-  Set<String> listReferencedTables(String rootName) {
-    return referencedRoots.getOrDefault(rootName, Set.of());
-  }
-
-  boolean hasLockForEachKey(String rootName) {
-    return !rootsWithUnlockedKeys.contains(rootName);
   }
 
   private static String getRootName(Catalog catalog, long oid) {

@@ -37,12 +37,7 @@ public sealed interface Step {
       TableName table, List<byte[]> deleted, List<byte[]> updated, List<byte[]> inserted)
       implements Step {}
 
-  /**
-   * Directly follows a {@link Rows} step in which an update can have changed a row's {@code
-   * Table.fixedFields}, so that the step does not link its old and new image. It changes nothing.
-   *
-   * @param isSingleRow whether that step has only one deletion and one insertion, of the same row
-   */
+  /** Occurs only in log entries of formats up to 4. It changes nothing. */
   @Tag(0x4b3c)
   record KeyChange(TableName table, boolean isSingleRow) implements Step {}
 

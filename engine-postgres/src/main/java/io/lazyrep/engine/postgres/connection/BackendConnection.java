@@ -286,11 +286,6 @@ public final class BackendConnection {
     router.setNoticeListener(listener);
   }
 
-  /** The server sends a fatal error before it releases the locks, and disconnects afterwards. */
-  public void setFatalErrorListener(Runnable listener) {
-    router.setFatalErrorListener(listener);
-  }
-
   /** Sends the written messages with one system call. */
   public void flush() {
     ByteBuf buffer = output;

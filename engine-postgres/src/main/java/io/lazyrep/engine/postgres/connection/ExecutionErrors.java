@@ -15,9 +15,6 @@ import org.slf4j.LoggerFactory;
 public final class ExecutionErrors {
   public static final SqlError ENGINE_FAILED =
       createRetryable("the transaction was aborted because its replica failed");
-  public static final SqlError STALE_LOCK_WAITER =
-      createRetryable(
-          "could not serialize access: a lock was released before the replica had applied earlier commits");
   public static final SqlError BLOCKED_APPLIER =
       createRetryable("could not serialize access due to a concurrent commit");
   public static final SqlError SCHEMA_CHANGED =

@@ -64,7 +64,6 @@ final class ReplyRouter extends ByteToMessageDecoder {
   private boolean hasUnreadInput;
 
   private boolean hasUnexpectedReply;
-  private Runnable fatalErrorListener = () -> {};
   private @Nullable PostgresException closeCause;
   private @Nullable Reservation memory;
 
@@ -79,10 +78,6 @@ final class ReplyRouter extends ByteToMessageDecoder {
 
   void setNoticeListener(Consumer<ByteBuf> listener) {
     noticeListener = listener;
-  }
-
-  void setFatalErrorListener(Runnable listener) {
-    fatalErrorListener = listener;
   }
 
   boolean isIdle() {
@@ -204,7 +199,7 @@ final class ReplyRouter extends ByteToMessageDecoder {
     Request request = requests.peek();
     if (error.isConnectionFailure()) {
       closeCause = error;
-      fatalErrorListener.run();
+
     } else if (request == Request.SYNC || request == Request.QUERY) {
       handlers.element().onError(error);
     } else if (request != null) {

@@ -7,7 +7,6 @@ import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.engine.postgres.apply.Applier;
 import io.lazyrep.engine.postgres.apply.EarlyApplier;
-import io.lazyrep.engine.postgres.apply.ReplacementHistory;
 import io.lazyrep.engine.postgres.apply.SnapshotGate;
 import io.lazyrep.engine.postgres.capture.CaptureContext;
 import io.lazyrep.engine.postgres.capture.IndexKeyVerifier;
@@ -169,10 +168,6 @@ public final class ReplicatedDatabase {
   /** Implements {@code Engine.getIncompleteBatchEnd}. */
   public @Nullable LogPosition getIncompleteBatchEnd() {
     return applier.getIncompleteBatchEnd();
-  }
-
-  public ReplacementHistory getReplacements() {
-    return applier.getReplacements();
   }
 
   /** The backend that computes conflict keys and verifies row images. */

@@ -198,13 +198,6 @@ public final class TransactionExecutor {
    * Applies {@code batch}, and keeps the cached analyses and statements in step with the schema.
    */
   public CompletableFuture<Void> apply(List<CommittedWriteset> batch) {
-    CompletableFuture<Void> applied = applyBatch(batch);
-    applied.thenRun(
-        () -> services.getEarlyLockReleases().recordApply(services.getAppliedVersion()));
-    return applied;
-  }
-
-  private CompletableFuture<Void> applyBatch(List<CommittedWriteset> batch) {
     services.getAgentCalls().invalidateSequenceCaches(batch);
     if (!batch.get(0).changesSchema()) {
       return services.getInPlaceCommitter().apply(batch, services.getApplyCoordinator()::apply);

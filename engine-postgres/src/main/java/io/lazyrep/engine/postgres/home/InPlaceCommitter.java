@@ -12,7 +12,6 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,38 +29,28 @@ import org.jspecify.annotations.Nullable;
  * predecessor. A transaction may end at any time before that, and its writeset is then applied.
  */
 public final class InPlaceCommitter {
-  /** Ends the locks of a transaction whose dispatcher is paused, or cannot reach a certifier. */
-  private static final Duration VERDICT_TIMEOUT = Duration.ofSeconds(10);
 
   private final Applier applier;
   private final byte[] secret;
   private final Scheduler scheduler;
   private final Counter commitCounter;
   private final Counter rollbackCounter;
-  private final CommitQueue queue;
   private final LockConflicts lockConflicts;
-  private final ReadLockHistory readLockHistory;
+  private final ReadLockHistory readLockHistory = new ReadLockHistory();
   private final LockHistory history = new LockHistory();
   private final Long2ObjectOpenHashMap<PendingCommit> commitsByTag = new Long2ObjectOpenHashMap<>();
   private long nextTag = new SecureRandom().nextLong();
 
-  /** The keys of later versions are in the history while their commits can still fail. */
-  private long confirmedVersion;
-
   private long releasedVersion;
-  private long lastLargeVersion;
-
-  /** Completes once the commits that are in progress have succeeded or failed. */
-  private CompletableFuture<Void> chainEnd = CompletableFuture.completedFuture(null);
 
   public InPlaceCommitter(
       Applier applier, byte[] secret, Scheduler scheduler, MeterRegistry metrics) {
     this.applier = applier;
     this.secret = secret;
-    queue = new CommitQueue(applier::getCatalog);
+
     this.scheduler = scheduler;
     lockConflicts = new LockConflicts(history, scheduler::getNanoTime);
-    readLockHistory = new ReadLockHistory(history, scheduler::getNanoTime);
+
     commitCounter = metrics.counter("lazyrep.postgres.commits_in_place");
     rollbackCounter = metrics.counter("lazyrep.postgres.rollbacks_in_place");
   }
@@ -74,32 +63,9 @@ public final class InPlaceCommitter {
     return readLockHistory;
   }
 
-  public CommitQueue getQueue() {
-    return queue;
-  }
-
   /** The last version whose transaction can have released its locks by a commit. */
   public long getReleasedVersion() {
     return releasedVersion;
-  }
-
-  /**
-   * Returns a future of {@code writeset}, of a transaction at READ COMMITTED, without its conflicts
-   * with the earlier holders of its locks. It waits for the commits that it relies on.
-   *
-   * @param maxVersion the result of {@link #getReleasedVersion} while it held all of them
-   */
-  public CompletableFuture<Writeset> skipEarlierHolders(Writeset writeset, long maxVersion) {
-    if (lastLargeVersion > confirmedVersion && !chainEnd.isDone()) {
-      // The history lacks its keys, so nothing would tell that the transaction has waited for it.
-      return chainEnd.thenCompose(ended -> skipEarlierHolders(writeset, maxVersion));
-    }
-    KeyVersions versions =
-        new KeyVersions(history, applier.getCatalog(), maxVersion, confirmedVersion);
-    Writeset skipped = versions.skipHolders(writeset);
-    return versions.getHighestVersion() > confirmedVersion
-        ? chainEnd.thenCompose(ended -> skipEarlierHolders(writeset, maxVersion))
-        : CompletableFuture.completedFuture(skipped);
   }
 
   /**
@@ -108,25 +74,12 @@ public final class InPlaceCommitter {
   public CompletableFuture<Void> recordCommit(
       Writeset writeset, long version, Supplier<CompletableFuture<Void>> commit) {
     history.recordCommitInPlace(writeset, version);
-    readLockHistory.recordCommitInPlace(writeset, version);
     releasedVersion = version;
-    lastLargeVersion = LargeRecord.isLargeRecord(writeset.changes()) ? version : lastLargeVersion;
-    CompletableFuture<Void> result =
-        commit
-            .get()
-            .whenComplete(
-                (committed, failure) -> {
-                  if (failure == null) {
-                    confirmedVersion = Math.max(confirmedVersion, version);
-                    commitCounter.increment();
-                  } else {
-                    history.forgetKeys();
-                    rollbackCounter.increment();
-                  }
-                });
-    CompletableFuture<Void> ended = result.exceptionally(failure -> null);
-    chainEnd = chainEnd.isDone() ? ended : CompletableFuture.allOf(chainEnd, ended);
-    return result;
+    return commit
+        .get()
+        .whenComplete(
+            (committed, failure) ->
+                (failure == null ? commitCounter : rollbackCounter).increment());
   }
 
   /** Must precede the submission of the result's writeset, which replaces {@code writeset}. */
@@ -165,9 +118,6 @@ public final class InPlaceCommitter {
     }
     CompletableFuture<Void> preparation = new CompletableFuture<>();
     commit.preparation = preparation;
-    if (commit.owner.hasVerdictTimeout()) {
-      commit.timeout = scheduler.schedule(VERDICT_TIMEOUT, commit.owner::endCommitInPlace);
-    }
     PendingCommit.sendPreparation(commit.owner, secret)
         .whenComplete(
             (transactionId, failure) -> {
@@ -195,7 +145,6 @@ public final class InPlaceCommitter {
   }
 
   private boolean unregister(PendingCommit commit) {
-    commit.timeout.cancel();
     return commitsByTag.remove(readTag(commit.getWriteset().changes())) != null;
   }
 
@@ -210,16 +159,16 @@ public final class InPlaceCommitter {
       Function<List<CommittedWriteset>, CompletableFuture<Void>> applyRows) {
     batch.forEach(readLockHistory::recordWriteset);
     if (commitsByTag.isEmpty()) {
-      batch.forEach(writeset -> history.recordApply(writeset, applier.getCatalog()));
+
       return applyRows.apply(batch);
     }
     List<PendingCommit> chain = listChain(batch);
     CompletableFuture<Void> part;
     if (chain.isEmpty()) {
-      int count = 0;
-      do {
-        history.recordApply(batch.get(count++), applier.getCatalog());
-      } while (count < batch.size() && findCommit(batch.get(count)) == null);
+      int count = 1;
+      while (count < batch.size() && findCommit(batch.get(count)) == null) {
+        count++;
+      }
       part = applyRows.apply(batch.subList(0, count));
     } else {
       part =

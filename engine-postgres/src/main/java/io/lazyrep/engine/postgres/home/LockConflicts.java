@@ -52,7 +52,7 @@ public final class LockConflicts {
       }
       long version = Math.max(writeset.snapshotVersion(), access.stableSinceVersion());
       for (long key : access.exclusiveKeys()) {
-        if (history.findHolderVersion(key, true) > version || (!isRetry && hasLoser(key))) {
+        if (history.findHolderVersion(key) > version || (!isRetry && hasLoser(key))) {
           lastDeadlineNanos = nanoClock.getAsLong() + RETRY_TIMEOUT_NANOS;
           retryDeadlinesByKey
               .asMap()

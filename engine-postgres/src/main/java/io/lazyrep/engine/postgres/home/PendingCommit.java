@@ -1,6 +1,5 @@
 package io.lazyrep.engine.postgres.home;
 
-import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.changes.Step;
@@ -21,18 +20,13 @@ public final class PendingCommit {
     /** Whether the events table can have rows of the transaction. */
     boolean hasEvents();
 
-    /** Whether it is rolled back if its writeset does not appear soon. */
-    boolean hasVerdictTimeout();
-
     /**
      * The transaction is about to commit. Nothing but {@link #endCommitInPlace} may interrupt it.
      */
     void beginCommitInPlace();
 
     /** Takes the {@code result} of its commit, and returns the future to use instead. */
-    default CompletableFuture<Void> watchCommit(CompletableFuture<Void> result) {
-      return result;
-    }
+    CompletableFuture<Void> watchCommit(CompletableFuture<Void> result);
 
     /** Releases the backend, after a rollback unless it has committed. */
     void endCommitInPlace();
@@ -55,8 +49,6 @@ public final class PendingCommit {
 
   /** The server's id of the transaction, or 0 unless it is ready to commit. */
   long transactionId;
-
-  Cancellable timeout = () -> {};
 
   private final Writeset writeset;
 

@@ -405,12 +405,6 @@ public final class BackendPool {
           backend.isRetired = startEpoch != loginEpoch;
           backends.put(connection.getProcessId(), backend);
           connection.getCloseFuture().thenAccept(cause -> onClosed(backend, cause));
-          connection.setFatalErrorListener(
-              () -> {
-                if (backend.borrower != null) {
-                  backend.borrower.abortStaleWaiters();
-                }
-              });
           backend.release();
         });
   }

@@ -56,9 +56,6 @@ public interface Borrower {
   /** Ends the borrower with {@code error}, whether it waits for a backend or has one. */
   void abortWith(SqlError error);
 
-  /** See {@code EngineTransaction.abortStaleWaiters}. */
-  default void abortStaleWaiters() {}
-
   /** Like {@link #abortWith}, but also cancels a running commit, which can still succeed. */
   default void interruptWith(SqlError error) {
     abortWith(error);

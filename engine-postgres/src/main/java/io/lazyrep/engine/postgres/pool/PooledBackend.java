@@ -82,9 +82,6 @@ public final class PooledBackend {
   /** Whether it runs statements that are harmless only under the schema of their analysis. */
   public boolean runsUnwrappedReads;
 
-  /** When it began an autocommit {@code ADD COLUMN}, for which the applier waits briefly. */
-  public @Nullable Long columnAdditionNanos;
-
   /** Whether it is closed instead of being reused. */
   public boolean isRetired;
 

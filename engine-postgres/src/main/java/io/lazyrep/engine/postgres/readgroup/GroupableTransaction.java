@@ -118,16 +118,6 @@ public final class GroupableTransaction implements EngineTransaction {
   }
 
   @Override
-  public void keepLocks() {
-    getSoloTransaction().keepLocks();
-  }
-
-  @Override
-  public void submitPreview() {
-    getSoloTransaction().submitPreview();
-  }
-
-  @Override
   public void commitInPlace(long version) {
     getSoloTransaction().commitInPlace(version);
   }
@@ -143,20 +133,6 @@ public final class GroupableTransaction implements EngineTransaction {
       refuse(ExecutionErrors.CANCELED);
     } else if (soloTransaction != null) {
       soloTransaction.cancel();
-    }
-  }
-
-  @Override
-  public void abortBlockers() {
-    if (soloTransaction != null) {
-      services.getLockWaitResolver().abortBlockers(soloTransaction);
-    }
-  }
-
-  @Override
-  public void abortStaleWaiters() {
-    if (soloTransaction != null) {
-      soloTransaction.abortStaleWaiters();
     }
   }
 

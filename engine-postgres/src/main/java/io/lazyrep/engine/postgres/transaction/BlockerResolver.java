@@ -35,9 +35,6 @@ public final class BlockerResolver {
   /** A statement that ignores cancellation for this long loses its backend. */
   private static final Duration TERMINATION_DELAY = Duration.ofMillis(100);
 
-  /** The lag of one replica costs less than a fence, which stops the table's writers on all. */
-  private static final long COLUMN_ADDITION_NANOS = Duration.ofMillis(500).toNanos();
-
   private final ReplicatedDatabase database;
   private final BackendPool pool;
   private final ServerMonitor monitor;
@@ -187,10 +184,6 @@ public final class BlockerResolver {
     }
     // A backend that has changed its owner since the poll was sent no longer holds that lock.
     if (backend == null || backend.ownerChangeNanos - pollNanos > 0) {
-      return;
-    }
-    if (backend.columnAdditionNanos != null
-        && pollNanos - backend.columnAdditionNanos < COLUMN_ADDITION_NANOS) {
       return;
     }
     abortHolder(backend, pollNanos, ExecutionErrors.BLOCKED_APPLIER);

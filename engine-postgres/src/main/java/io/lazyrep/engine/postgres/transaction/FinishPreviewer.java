@@ -97,8 +97,7 @@ final class FinishPreviewer {
                 changes ->
                     writer
                         .getTracker()
-                        .buildWriteset(
-                            changes, snapshotVersion, CapturedChanges.VersionAssigner.NONE)
+                        .buildWriteset(changes, snapshotVersion)
                         .thenApply(writeset -> new PrecomputedWriteset(changes, writeset)));
     // The finish repeats a check that needs a query, and reports an error.
     isDisabled = !preview.isDone() || preview.isCompletedExceptionally();

@@ -128,10 +128,7 @@ final class FootprintTracker implements StatementTracker {
 
   @Override
   public void addStatement(
-      StatementProfile profile,
-      StatementFacts facts,
-      CodeIndex.@Nullable Reach reach,
-      boolean isAnalyzable) {
+      StatementProfile profile, StatementFacts facts, CodeIndex.@Nullable Reach reach) {
     if (profile.kind() == StatementKind.SET) {
       return;
     } else if (profile.kind() == StatementKind.ROLLBACK_TO) {
@@ -230,14 +227,13 @@ final class FootprintTracker implements StatementTracker {
 
   @Override
   public CompletableFuture<@Nullable Writeset> buildWriteset(
-      CapturedChanges changes, long snapshotVersion, CapturedChanges.VersionAssigner assigner) {
+      CapturedChanges changes, long snapshotVersion) {
     return changes.buildWriteset(
         Math.min(firstVersion, services.getAppliedVersion()),
         writeset ->
-            assigner.assignVersions(
-                changes.isLarge() || LeasedWritesets.hasEffect(writeset)
-                    ? completeAccesses(writeset)
-                    : writeset));
+            changes.isLarge() || LeasedWritesets.hasEffect(writeset)
+                ? completeAccesses(writeset)
+                : writeset);
   }
 
   private Writeset completeAccesses(Writeset writeset) {

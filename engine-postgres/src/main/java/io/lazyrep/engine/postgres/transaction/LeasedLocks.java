@@ -13,7 +13,6 @@ import io.lazyrep.engine.postgres.home.HeldLocks;
 import io.lazyrep.engine.postgres.home.InPlaceCommitter;
 import io.lazyrep.engine.postgres.home.LeasedWritesets;
 import io.lazyrep.engine.postgres.home.PendingCommit;
-import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.replica.engine.HomeContext;
 import java.util.Collections;
@@ -99,7 +98,7 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
   }
 
   @Override
-  public StatementTracker createTracker(AnalysisContext context, PooledBackend backend) {
+  public StatementTracker createTracker(PooledBackend backend) {
     tracker =
         new FootprintTracker(
             services, start, home, backend.connection, () -> transaction.getWriter().getEffects());
@@ -199,17 +198,12 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
     if (locks.accessed().overlaps(closedTables)) {
       transaction.abortWith(ExecutionErrors.BLOCKED_APPLIER);
     } else if (!home.getLeasedTables().containsAll(locks.modified())) {
-      transaction.endWith(new Outcome.LeaseRefused(Outcome.LeaseRefused.Reason.FOOTPRINT_MISS));
+      transaction.refuseLease();
     } else {
       hasVerifiedLocks = true;
       closedTables = TableSet.NONE;
       recheck.run();
     }
-  }
-
-  @Override
-  public CapturedChanges.VersionAssigner createVersionAssigner() {
-    return CapturedChanges.VersionAssigner.NONE;
   }
 
   @Override
@@ -244,17 +238,15 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
   }
 
   @Override
-  public CapturedChanges.VersionAssigner beginBuildWithLocks(
-      CapturedChanges changes, CapturedChanges.VersionAssigner assigner) {
+  public void beginBuildWithLocks(CapturedChanges changes) {
     if (changes.isLarge()) {
       committer.prepareEarly(this);
     }
-    return assigner;
   }
 
   @Override
   public Writeset offerWriteset(CapturedChanges changes, Writeset writeset) {
-    boolean hasOnlyRows = changes.canCommitInPlace();
+    boolean hasOnlyRows = changes.hasOnlyRows();
     // DDL that replicas skip can leave the session's temporary schema in the backend.
     transaction.getBackend().isRetired |= !hasOnlyRows;
     offer = committer.add(this, writeset, changes.listSequenceBounds(), !hasOnlyRows);
@@ -262,7 +254,7 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
   }
 
   @Override
-  public void releaseLocksEarly(CapturedChanges changes, Runnable rollback) {
+  public void releaseLocksEarly(Runnable rollback) {
     new TableClosure(
             transaction,
             services,
@@ -420,11 +412,6 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
   @Override
   public boolean hasEvents() {
     return transaction.getWriter().getEffects().mayHaveEvents();
-  }
-
-  @Override
-  public boolean hasVerdictTimeout() {
-    return false;
   }
 
   @Override

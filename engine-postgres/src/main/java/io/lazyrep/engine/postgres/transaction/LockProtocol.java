@@ -5,7 +5,6 @@ import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.capture.CapturedChanges;
-import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -19,22 +18,13 @@ interface LockProtocol {
   boolean isAtHome();
 
   /** Creates the tracker of a transaction at READ COMMITTED. */
-  StatementTracker createTracker(AnalysisContext context, PooledBackend backend);
+  StatementTracker createTracker(PooledBackend backend);
 
   /** The agent has passed a run, which may still wait for its start. */
   default void beginRun() {}
 
-  /** Follows the requests of the run, or a part of them, and precedes their flush. */
-  default void onRequestsWritten() {}
-
-  /** Precedes the statements that end the last run. */
-  default void beginFinish() {}
-
   /** Follows the statements that end the last run, unless they roll back. */
   default void endFinish() {}
-
-  /** The backend has sent an error, and may have released locks. */
-  default void onError() {}
 
   /** Whether a part of a result may be passed on before the end of its run. */
   boolean acceptsOutput();
@@ -45,18 +35,10 @@ interface LockProtocol {
    */
   boolean withholdResult(Runnable recheck);
 
-  /** Returns the error that must replace the result of the run, or null. */
-  default @Nullable SqlError findRunAbort() {
-    return null;
-  }
-
   /** Returns the outcome that lets the dispatcher commit without a further run, or null. */
   default Outcome.@Nullable Finished buildPreview() {
     return null;
   }
-
-  /** Must directly follow the last reply of the last run. */
-  CapturedChanges.VersionAssigner createVersionAssigner();
 
   /** Precedes each build of the writeset. */
   default void beginBuild(CapturedChanges changes) {}
@@ -66,20 +48,25 @@ interface LockProtocol {
     return CompletableFuture.<@Nullable Writeset>completedFuture(writeset);
   }
 
-  boolean canCommitInPlace(CapturedChanges changes);
+  default boolean canCommitInPlace(CapturedChanges changes) {
+    return false;
+  }
 
-  /** Precedes the build of a writeset that commits in place. Returns the assigner for the build. */
-  CapturedChanges.VersionAssigner beginBuildWithLocks(
-      CapturedChanges changes, CapturedChanges.VersionAssigner assigner);
+  /** Precedes the build of a writeset that commits in place. */
+  default void beginBuildWithLocks(CapturedChanges changes) {}
 
   /** Returns what must be submitted for {@code writeset}, which commits in place. */
-  Writeset offerWriteset(CapturedChanges changes, Writeset writeset);
+  default Writeset offerWriteset(CapturedChanges changes, Writeset writeset) {
+    return writeset;
+  }
 
   /** Runs {@code rollback} once the locks may end, although the writeset is not applied yet. */
-  void releaseLocksEarly(CapturedChanges changes, Runnable rollback);
+  void releaseLocksEarly(Runnable rollback);
 
   /** Precedes the report of the last run. Returns whether the transaction stays open. */
-  boolean awaitsCommit(Outcome outcome);
+  default boolean awaitsCommit(Outcome outcome) {
+    return false;
+  }
 
   /** See {@code EngineTransaction.listLockedTables}. */
   default TableSet listLockedTables() {
@@ -110,26 +97,21 @@ interface LockProtocol {
   }
 
   /** The transaction has been certified as {@code version}. */
-  void onCertified(long version);
-
-  default void onCancel() {}
+  default void onCertified(long version) {}
 
   /**
    * Follows {@link #close} if a new transaction will repeat the run. Another close cancels that.
    */
   default void onSuspended() {}
 
-  /** Precedes {@link #close} if the engine aborts the transaction. */
-  default void onEngineAbort() {}
-
   /** Precedes {@link #close} if the agent aborts the transaction. */
-  void onAgentAbort();
-
-  default void setOutputPaused(boolean isPaused) {}
+  default void onAgentAbort() {}
 
   /** Whether the backend's replies must be read, because its commit has been prepared. */
-  boolean isPrepared();
+  default boolean isPrepared() {
+    return false;
+  }
 
   /** Precedes the release of the backend at the end of the transaction. */
-  void close();
+  default void close() {}
 }

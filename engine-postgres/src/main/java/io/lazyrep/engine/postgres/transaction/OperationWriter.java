@@ -103,7 +103,7 @@ public final class OperationWriter {
         new LaterDefaults(
             context.pool().getRoleDefaults(), context.settings().getLogin(), start.state());
     snapshotCheck = new SnapshotCheck(services, context, backend);
-    tracker = new VersionTracker(services, start, context, backend, false);
+    tracker = new VersionTracker(services, start);
     signatures =
         new SignatureWriter(services.getUserTypes(), context.settings(), backend, effects, replies);
   }
@@ -118,7 +118,7 @@ public final class OperationWriter {
     String command = start.isReadOnly() == isReadOnlyByDefault ? "BEGIN" : mode;
     if (start.isReadCommitted()) {
       command += " ISOLATION LEVEL READ COMMITTED";
-      tracker = protocol.createTracker(context, backend);
+      tracker = protocol.createTracker(backend);
       if (tracker.reliesOnNativeLocks()) {
         effects.disableWalInspection();
         snapshotCheck.disable();
@@ -281,7 +281,7 @@ public final class OperationWriter {
         facts.isOpaque()
             ? services.getSchemaFacts().code().findReach(profile, findExecutedText(profile))
             : null;
-    tracker.addStatement(profile, facts, reach, !effects.isParsingAltered());
+    tracker.addStatement(profile, facts, reach);
     if (!facts.isPlainRead()) {
       effects.addStatement(profile, findExecutedText(profile), facts, clause);
       // Two transactions that both raise the mode of their lock would deadlock.

@@ -40,7 +40,6 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
   private final RunReporter reporter;
   private final FinishPreviewer previewer;
   private final BiConsumer<List<Operation>, Boolean> restarter;
-  private final CertifiedLocks certifiedLocks;
   private LockProtocol protocol;
   private ClientSettings settings;
   private TransactionState state = TransactionState.IDLE;
@@ -78,13 +77,12 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
     reporter = new RunReporter(listener);
     previewer = new FinishPreviewer(services.getCommitPredictor());
     settings = services.findSettings(start.state(), start.state().settings());
-    certifiedLocks = new CertifiedLocks(this, services, start, previewer);
-    protocol = certifiedLocks;
+    protocol = new CertifiedLocks(this, services, start);
   }
 
   /** Must precede the first run, if that repeats the one of {@code previous}. */
   public void inheritState(PostgresTransaction previous) {
-    certifiedLocks.inheritState(previous.certifiedLocks);
+
     if (previous.protocol instanceof LeasedLocks leased) {
       protocol = leased.createSuccessor(this);
     }
@@ -277,21 +275,6 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
   }
 
   @Override
-  public void keepLocks() {
-    certifiedLocks.keepLocks();
-  }
-
-  @Override
-  public void submitPreview() {
-    certifiedLocks.submitPreview();
-  }
-
-  @Override
-  public void abortStaleWaiters() {
-    certifiedLocks.abortStaleWaiters();
-  }
-
-  @Override
   public void commitInPlace(long version) {
     reporter.detachListener();
     protocol.onCertified(version);
@@ -324,8 +307,6 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
       getBackend().startCancelling();
     } else if (state == TransactionState.COMMITTING) {
       cancelCommit(ExecutionErrors.CANCELED);
-    } else {
-      protocol.onCancel();
     }
   }
 
@@ -353,7 +334,6 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
     }
   }
 
-  /** The commit of a preview has no finisher, and runs no query that could be cancelled. */
   private void cancelCommit(SqlError error) {
     TransactionFinisher finisher = getExecutor().getFinisher();
     if (finisher != null) {
@@ -370,8 +350,16 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
     if (state == TransactionState.RUNNING) {
       getExecutor().recordCost();
     }
-    protocol.onEngineAbort();
+
     endWith(losesSession ? new Outcome.SessionLost(error.message()) : new Outcome.Aborted(error));
+  }
+
+  /** Ends an attempt that must run again with more leased tables. */
+  void refuseLease() {
+    endWith(
+        isCancelRequested
+            ? new Outcome.Aborted(ExecutionErrors.CANCELED)
+            : new Outcome.LeaseRefused(Outcome.LeaseRefused.Reason.FOOTPRINT_MISS));
   }
 
   /** Rolls back, and reports {@code outcome} to the current or next run. */
@@ -442,7 +430,7 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
 
   @Override
   public void setOutputPaused(boolean paused) {
-    protocol.setOutputPaused(paused);
+
     if (backend != null) {
       backend.connection.setReadingPaused(paused && !protocol.isPrepared());
     }

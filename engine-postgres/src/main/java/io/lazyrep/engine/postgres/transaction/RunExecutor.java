@@ -121,7 +121,7 @@ final class RunExecutor implements ReplyCollector.Listener {
   }
 
   private void sendRequests(boolean wasCopying) {
-    transaction.getProtocol().onRequestsWritten();
+
     if (writer.isPaused()) {
       sendSync(
           transaction.getRun().operations().size() - 1,
@@ -154,7 +154,7 @@ final class RunExecutor implements ReplyCollector.Listener {
         continueWhenUncancelled(this::onSegmentEnd);
         return;
       }
-      transaction.getProtocol().beginFinish();
+
       finisher.writeStatements(operationCount);
     }
     sendSync(
@@ -199,7 +199,7 @@ final class RunExecutor implements ReplyCollector.Listener {
   @Override
   public void onError() {
     if (transaction.hasBackend()) {
-      transaction.getProtocol().onError();
+
       transaction.getReporter().reportFailureBetweenRuns();
     }
   }

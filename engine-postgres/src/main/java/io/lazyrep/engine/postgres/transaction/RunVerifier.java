@@ -107,10 +107,10 @@ final class RunVerifier {
         || !writer.getSnapshotCheck().isSnapshotValid(executor.getSnapshotVersion())) {
       return ExecutionErrors.SCHEMA_CHANGED;
     }
-    SqlError abort = transaction.getProtocol().findRunAbort();
+
     PostgresException error = executor.getError();
-    if (abort != null || error == null) {
-      return abort;
+    if (error == null) {
+      return null;
     } else if (ExecutionErrors.isStaleStatement(error, connection)) {
       connection.clearStatementCache();
       return ExecutionErrors.SCHEMA_CHANGED;

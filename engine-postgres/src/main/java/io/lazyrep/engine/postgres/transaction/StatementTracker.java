@@ -20,32 +20,28 @@ interface StatementTracker {
   }
 
   /** Must precede each run, except one that continues a {@code COPY}. */
-  void beginRun();
+  default void beginRun() {}
 
   /**
    * Must precede each statement.
    *
    * @param reach present if {@code facts} are opaque
-   * @param isAnalyzable false if the session's own state can change the statement's meaning
    */
   void addStatement(
-      StatementProfile profile,
-      StatementFacts facts,
-      CodeIndex.@Nullable Reach reach,
-      boolean isAnalyzable);
+      StatementProfile profile, StatementFacts facts, CodeIndex.@Nullable Reach reach);
 
   /** Locks tables that the transaction has read before this attempt. */
-  void lockDetachedTables(TransactionCapture capture);
+  default void lockDetachedTables(TransactionCapture capture) {}
 
   /** Must precede the Bind of each statement to {@code portal}. */
-  void addPortal(String portal, StatementProfile profile, StatementFacts facts);
+  default void addPortal(String portal, StatementProfile profile, StatementFacts facts) {}
 
   /** Must precede each Execute. */
-  void addExecution(String portal, int maxRows);
+  default void addExecution(String portal, int maxRows) {}
 
-  void removePortal(String portal);
+  default void removePortal(String portal) {}
 
   /** As {@link CapturedChanges#buildWriteset}, with the versions of the isolation level. */
   CompletableFuture<@Nullable Writeset> buildWriteset(
-      CapturedChanges changes, long snapshotVersion, CapturedChanges.VersionAssigner assigner);
+      CapturedChanges changes, long snapshotVersion);
 }

@@ -11,7 +11,6 @@ import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.pool.BackendCode;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.engine.postgres.session.SessionVariables;
-import io.lazyrep.sql.ColumnAddition;
 import io.lazyrep.sql.StatementKind;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -80,11 +79,6 @@ final class TransactionEffects {
       capture.getCallEffects().setProcessId(start.session().getProcessId());
     }
     reachableCode.endAlignment(profile);
-    if (profile.kind() == StatementKind.DDL
-        && !start.isExplicit()
-        && ColumnAddition.matches(executedText)) {
-      backend.columnAdditionNanos = services.getScheduler().getNanoTime();
-    }
     // At READ COMMITTED, a row that fails its recheck stays locked and is not returned.
     boolean mayLockUnreportedRows =
         facts.mayLockRows()
@@ -103,12 +97,6 @@ final class TransactionEffects {
         && profile.kind() != StatementKind.SET
         && profile.kind() != StatementKind.LOCK) {
       trackRowLocks();
-    } else if (inspectsWal
-        && start.isReadCommitted()
-        && !facts.isOpaque()
-        && (facts.mayLockRows() || facts.mayWriteRows())) {
-      // A later search for pruned locks also needs the WAL record of every foreign key check.
-      capture.trackRecheckLocks(backend.connection);
     }
     // VACUUM must be the first statement of its segment, and undoes the SET of any routine.
     if (facts.isOpaque() && profile.kind() != StatementKind.MAINTENANCE) {

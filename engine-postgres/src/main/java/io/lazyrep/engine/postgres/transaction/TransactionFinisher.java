@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -57,8 +58,6 @@ final class TransactionFinisher {
 
   /** Replaces the 57014 of a commit that {@link #cancelCommit} has interrupted. */
   private @Nullable SqlError cancellationError;
-
-  private CapturedChanges.VersionAssigner holderFilter = CapturedChanges.VersionAssigner.NONE;
 
   TransactionFinisher(
       PostgresTransaction transaction,
@@ -100,7 +99,7 @@ final class TransactionFinisher {
 
   /** Continues after that segment has succeeded. */
   void finish() {
-    holderFilter = transaction.getProtocol().createVersionAssigner();
+
     TransactionCapture capture = effects.getCapture();
     if (extraction != null) {
       transaction.continueAfter(extraction, this::finishWithChanges);
@@ -138,7 +137,7 @@ final class TransactionFinisher {
   }
 
   private void submitWithoutLocks(CapturedChanges changes) {
-    transaction.getProtocol().releaseLocksEarly(changes, () -> rollBackAndSubmit(changes));
+    transaction.getProtocol().releaseLocksEarly(() -> rollBackAndSubmit(changes));
   }
 
   private void rollBackAndSubmit(CapturedChanges changes) {
@@ -200,7 +199,7 @@ final class TransactionFinisher {
     Map<String, String> parameters = backend.connection.getReportedParameters();
     transaction.releaseBackend();
     transaction.continueAfter(
-        buildWriteset(changes, holderFilter),
+        buildWriteset(changes),
         writeset ->
             transaction.completeRun(
                 new Outcome.Finished(writeset, newSettings, start.isPinned(), false), parameters));
@@ -209,9 +208,9 @@ final class TransactionFinisher {
   /** Leaves the transaction open for its commit in place. */
   private void submitWithLocks(CapturedChanges changes, Map<String, String> parameters) {
 
+    transaction.getProtocol().beginBuildWithLocks(changes);
     buildWithLocks(
         changes,
-        transaction.getProtocol().beginBuildWithLocks(changes, holderFilter),
         failure -> submitWithoutLocks(changes),
         writeset -> {
           Writeset offered =
@@ -224,11 +223,10 @@ final class TransactionFinisher {
   /** Calls {@code blockedCallback} if the writeset cannot be built before a rollback. */
   private void buildWithLocks(
       CapturedChanges changes,
-      CapturedChanges.VersionAssigner assigner,
       Consumer<Throwable> blockedCallback,
       Consumer<@Nullable Writeset> resultCallback) {
     changes.setKeepsLocks(true);
-    CompletableFuture<@Nullable Writeset> build = buildWriteset(changes, assigner);
+    CompletableFuture<@Nullable Writeset> build = buildWriteset(changes);
     transaction.continueAfter(
         build.handle((writeset, failure) -> Optional.ofNullable(failure)),
         failure -> {
@@ -242,14 +240,13 @@ final class TransactionFinisher {
         });
   }
 
-  private CompletableFuture<@Nullable Writeset> buildWriteset(
-      CapturedChanges changes, CapturedChanges.VersionAssigner assigner) {
+  private CompletableFuture<@Nullable Writeset> buildWriteset(CapturedChanges changes) {
     LockProtocol protocol = transaction.getProtocol();
     protocol.beginBuild(changes);
     CompletableFuture<@Nullable Writeset> build =
         writer
             .getTracker()
-            .buildWriteset(changes, snapshotVersion.getAsLong(), assigner)
+            .buildWriteset(changes, snapshotVersion.getAsLong())
             .<@Nullable Writeset>thenCompose(protocol::finishWriteset);
     // The next holder of the table lock would block it again, and conflicts with this transaction.
     return wasBlockedByOwnLock ? services.abortKeyBlockers(build) : build;
@@ -265,10 +262,7 @@ final class TransactionFinisher {
       return;
     }
     buildWithLocks(
-        changes,
-        holderFilter,
-        failure -> failAfterCachingTables(changes, failure),
-        this::awaitResolve);
+        changes, failure -> failAfterCachingTables(changes, failure), this::awaitResolve);
   }
 
   /**
@@ -282,7 +276,13 @@ final class TransactionFinisher {
             .executeScript("ROLLBACK")
             .thenCompose(
                 rolledBack ->
-                    buildWriteset(changes, writeset -> CompletableFuture.failedFuture(failure))),
+                    services.abortKeyBlockers(
+                        changes.buildWriteset(
+                            snapshotVersion.getAsLong(),
+                            writeset -> {
+                              // A large transaction must upload no part.
+                              throw new CompletionException(failure);
+                            }))),
         writeset -> transaction.abortWith(ExecutionErrors.convertFailure(failure)));
   }
 

@@ -11,11 +11,9 @@ import io.lazyrep.engine.postgres.analysis.StatementAnalyzer;
 import io.lazyrep.engine.postgres.calls.AgentCalls;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.database.ReplicatedDatabase;
-import io.lazyrep.engine.postgres.home.EarlyLockReleases;
 import io.lazyrep.engine.postgres.home.InPlaceCommitter;
 import io.lazyrep.engine.postgres.pool.BackendPool;
 import io.lazyrep.engine.postgres.pool.BackendSessions;
-import io.lazyrep.engine.postgres.pool.LockWaitResolver;
 import io.lazyrep.engine.postgres.pool.ServerMonitor;
 import io.lazyrep.engine.postgres.server.ReloadMonitor;
 import io.lazyrep.engine.postgres.session.ClientSettings;
@@ -44,9 +42,6 @@ public final class TransactionServices {
   private final Scheduler scheduler;
   private final BackendPool pool;
   private final BlockerResolver blockerResolver;
-  private final LockWaitResolver lockWaitResolver;
-  private final StaleWaiterDetector staleWaiterDetector;
-  private final EarlyLockReleases earlyLockReleases;
   private final ApplyCoordinator applyCoordinator;
   private final InPlaceCommitter inPlaceCommitter;
   private final StatementAnalyzer analyzer;
@@ -87,9 +82,6 @@ public final class TransactionServices {
         new AgentCalls(context, new BackendSessions(pool, monitor), connector.getSocketDirectory());
     blockerResolver = new BlockerResolver(database, pool, monitor, scheduler, context.metrics());
     blockerResolver.setOtherBlockerListener(otherBlockerListener);
-    lockWaitResolver = new LockWaitResolver(pool, monitor, scheduler, otherBlockerListener);
-    staleWaiterDetector = new StaleWaiterDetector(context, pool, monitor);
-    earlyLockReleases = new EarlyLockReleases(scheduler);
     inPlaceCommitter = database.createInPlaceCommitter(scheduler, context.metrics());
     applyCoordinator = new ApplyCoordinator(database, inPlaceCommitter, scheduler);
     analyzer = new StatementAnalyzer(database::getCatalog, definitionChanges, schemaFacts);
@@ -149,18 +141,6 @@ public final class TransactionServices {
 
   public BackendPool getPool() {
     return pool;
-  }
-
-  public LockWaitResolver getLockWaitResolver() {
-    return lockWaitResolver;
-  }
-
-  public StaleWaiterDetector getStaleWaiterDetector() {
-    return staleWaiterDetector;
-  }
-
-  public EarlyLockReleases getEarlyLockReleases() {
-    return earlyLockReleases;
   }
 
   public ApplyCoordinator getApplyCoordinator() {

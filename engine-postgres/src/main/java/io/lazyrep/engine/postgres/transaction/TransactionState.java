@@ -17,9 +17,7 @@ enum TransactionState {
 
   boolean canChangeTo(TransactionState next) {
     return switch (this) {
-      // It commits from here once the dispatcher has submitted a preview.
-      case IDLE -> next == ACQUIRING || next == RUNNING || next == COMMITTING || next == ENDED;
-      case ACQUIRING -> next == ACQUIRING || next == RUNNING || next == ENDED;
+      case IDLE, ACQUIRING -> next == ACQUIRING || next == RUNNING || next == ENDED;
       case RUNNING -> next == FINISHING || next == ENDED;
       // It runs again to end a COPY that has failed.
       case FINISHING ->

@@ -75,16 +75,6 @@ SELECT oid, 'pg_proc'::regclass, 0, 'i', proacl FROM pg_proc
 WHERE oid < 10000 AND proname ~ '^lazyrep_pg_(try_)?advisory_'
     AND oid NOT IN (SELECT objoid FROM pg_init_privs WHERE classoid = 'pg_proc'::regclass);
 
--- The relations that this transaction can have read, and that others can still write. ROLLBACK TO
--- releases the locks of a read, so with has_rolled_back every table counts as read.
-CREATE OR REPLACE FUNCTION lazyrep_internal.list_unprotected_reads(has_rolled_back boolean)
-RETURNS SETOF bigint LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    RETURN QUERY SELECT relation_id::bigint FROM lazyrep_internal.own_locks
-        UNION SELECT oid::bigint FROM lazyrep_internal.user_relations WHERE has_rolled_back AND relkind = 'r'
-        EXCEPT SELECT relation_id::bigint FROM lazyrep_internal.own_locks WHERE blocks_writers;
-END $$;
-
 -- Takes the lock of a query that has run in another transaction, perhaps through a view. table_name is quoted, in UTF-8.
 CREATE OR REPLACE FUNCTION lazyrep_internal.lock_read_table(secret bytea, table_name bytea)
 RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -96,16 +86,6 @@ BEGIN
 EXCEPTION WHEN undefined_table OR invalid_schema_name OR wrong_object_type THEN
     -- A concurrent schema change has removed the table.
     NULL;
-END $$;
-
--- The relations in which the statements so far can have written or locked rows, or one row with 0 if
--- they are unknown. has_handlers is as in list_read_relations.
-CREATE OR REPLACE FUNCTION lazyrep_internal.list_row_lock_relations(has_handlers boolean)
-RETURNS SETOF bigint LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    RETURN QUERY SELECT lazyrep_internal.list_read_relations(has_handlers)
-        EXCEPT SELECT relation_id::bigint FROM lazyrep_internal.own_locks
-            WHERE NOT may_lock_rows AND NOT may_write_rows;
 END $$;
 
 -- The locks of this transaction outside the system catalogs.

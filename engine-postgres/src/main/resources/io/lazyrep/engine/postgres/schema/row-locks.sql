@@ -198,33 +198,6 @@ BEGIN
     RETURN lazyrep_internal.get_image_expression(table_id);
 END $$;
 
--- Whether one of lockers is row_xmax, or a member of that multixact. SQL cannot tell which of the two
--- row_xmax is, so it is read as both. min_multixact is the relminmxid of the row's table.
-CREATE OR REPLACE FUNCTION lazyrep_internal.is_locked_by(row_xmax xid, lockers xid[], min_multixact xid)
-RETURNS boolean LANGUAGE plpgsql AS $$
-BEGIN
-    IF row_xmax = ANY (lockers) THEN
-        RETURN true;
-    ELSIF row_xmax = '0' OR mxid_age(row_xmax) <= 0
-        OR (row_xmax::text::bigint - min_multixact::text::bigint) & 4294967295 > 2147483647
-    THEN
-        RETURN false;
-    END IF;
-    RETURN EXISTS (SELECT FROM pg_get_multixact_members(row_xmax) WHERE xid = ANY (lockers));
-END $$;
-
--- At READ COMMITTED, others can update a row that this transaction holds FOR KEY SHARE. Pruning can then
--- remove the version that the WAL names, and another row can reuse its tuple id. Each later version
--- inherits the lock in its xmax, so this scans the table and returns the images of the rows of lockers.
-CREATE OR REPLACE FUNCTION lazyrep_internal.scan_locked_rows(table_id oid, lockers xid[], min_multixact xid)
-RETURNS SETOF bytea LANGUAGE plpgsql AS $$
-BEGIN
-    RETURN QUERY SELECT value FROM lazyrep_internal.scan_table(table_id, format(
-        'SELECT t.ctid, t.xmax, %s FROM ONLY %s t '
-            'WHERE t.xmax <> ''0''::xid AND lazyrep_internal.is_locked_by(t.xmax, %L, %L)',
-        lazyrep_internal.get_lock_image_expression(table_id), table_id::regclass, lockers, min_multixact));
-END $$;
-
 -- Returns the given locks that this transaction holds, each with its row if that is visible. With
 -- needs_probe, an exclusive lock of a subtransaction is its own if it does not block a share lock. A
 -- shared lock of an unknown subtransaction counts as its own.
@@ -254,29 +227,18 @@ BEGIN
         WHEN is_shareable THEN pg_xact_status(subtransaction) = 'in progress' END;
 END $$;
 
-DROP FUNCTION IF EXISTS lazyrep_internal.check_lost_key_share;
-
 -- Returns the row locks as events. It must directly follow extract_all or begin_row_lock_search.
 -- range_bounds lacks the end of the last range, and start_parameter is the argument of mark_wal_start.
 CREATE OR REPLACE FUNCTION lazyrep_internal.extract_row_locks(
-    secret bytea, start_parameter text, range_bounds pg_lsn[], needs_pruned_locks boolean)
+    secret bytea, start_parameter text, range_bounds pg_lsn[])
 RETURNS TABLE (kind "char", relation_id oid, command_id cid, first_value bytea, second_value bytea)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_tidscan = on
     SET enable_nestloop = on SET plan_cache_mode = force_generic_plan @EVENT_PLANNER_SETTINGS@ AS $$
 DECLARE
     search text := current_setting('lazyrep_internal.row_lock_search');
     table_ids oid[] := nullif(split_part(search, ' ', 1), 'own');
-    is_read_committed boolean := current_setting('transaction_isolation') <> 'repeatable read';
     wal_end pg_lsn := split_part(search, ' ', 2);
     locked record;
-    row_lock record;
-    latest_id tid;
-    moved_ids tid[];
-    moved_subtransactions xid8[];
-    own_id xid := pg_current_xact_id_if_assigned()::xid;
-    min_multixact xid;
-    -- The locker and the current tuple id of each FOR KEY SHARE lock whose row was found.
-    found_key_shares text[];
 BEGIN
     IF sha256(secret) IS DISTINCT FROM '@SECRET_HASH@' THEN
         RAISE insufficient_privilege USING MESSAGE = 'only the agent can extract row locks';
@@ -293,91 +255,47 @@ BEGIN
     FOR locked IN
         SELECT table_id, array_agg(row_id) AS row_ids, array_agg(lock_kind) AS kinds,
             array_agg(subtransaction) AS subtransactions,
-            array_agg(DISTINCT subtransaction) FILTER (WHERE subtransaction IS NOT NULL) AS subtransaction_ids,
-            sum(record_count) FILTER (WHERE lock_kind = 'k' AND is_read_committed) AS key_share_count,
             count(subtransaction) > 0 AND NOT current_setting('transaction_read_only')::boolean AS needs_probe
         FROM (
             -- If the transaction has updated a locked row, the write covers every mode but FOR UPDATE.
-            SELECT r.table_id, r.kind AS lock_kind, r.subtransaction, count(*) AS record_count,
+            SELECT r.table_id, r.kind AS lock_kind, r.subtransaction,
                 CASE WHEN r.kind = 'U' THEN currtid2(r.table_id::regclass::text, r.row_id) ELSE r.row_id END AS row_id
             FROM lazyrep_internal.list_lock_records(table_ids, range_bounds || wal_end) r
             GROUP BY r.table_id, r.kind, r.subtransaction, r.row_id) row_locks
         GROUP BY table_id
     LOOP
-        relation_id := locked.table_id;
-        IF locked.key_share_count > 0 THEN
-            found_key_shares := '{}';
-            min_multixact := (SELECT relminmxid FROM pg_class WHERE oid = locked.table_id);
-        END IF;
-        -- Each round follows the rows that others have updated since the previous one.
-        LOOP
-            moved_ids := '{}';
-            moved_subtransactions := '{}';
-            FOR row_lock IN SELECT * FROM lazyrep_internal.fetch_locked_rows(
-                relation_id, locked.row_ids, locked.kinds, locked.subtransactions, locked.needs_probe)
-            LOOP
-                IF row_lock.kind = 'k' AND is_read_committed THEN
-                    IF row_lock.image IS NULL THEN
-                        latest_id := currtid2(relation_id::regclass::text, row_lock.row_id);
-                        IF latest_id <> row_lock.row_id THEN
-                            moved_ids := moved_ids || latest_id;
-                            moved_subtransactions := moved_subtransactions || row_lock.subtransaction;
-                        END IF;
-                        CONTINUE;
-                    END IF;
-                    CONTINUE WHEN NOT lazyrep_internal.is_locked_by(row_lock.row_xmax,
-                        ARRAY[coalesce(row_lock.subtransaction::xid, own_id)], min_multixact);
-                    found_key_shares := found_key_shares || concat(row_lock.subtransaction, row_lock.row_id);
-                END IF;
-                IF row_lock.image IS NOT NULL THEN
-                    kind := row_lock.kind;
-                    first_value := row_lock.image;
-                    RETURN NEXT;
-                END IF;
-            END LOOP;
-            EXIT WHEN moved_ids = '{}';
-            locked.row_ids := moved_ids;
-            locked.kinds := array_fill('k'::"char", ARRAY[cardinality(moved_ids)]);
-            locked.subtransactions := moved_subtransactions;
-        END LOOP;
-        CONTINUE WHEN locked.key_share_count IS NULL OR NOT needs_pruned_locks;
-        -- A locker logs one such record for each row, so a lower count means that a row is missing.
-        IF (SELECT count(DISTINCT entry) FROM unnest(found_key_shares) entry) < locked.key_share_count THEN
-            kind := 'k';
-            FOR first_value IN SELECT lazyrep_internal.scan_locked_rows(locked.table_id,
-                own_id || ARRAY(SELECT id::xid FROM unnest(locked.subtransaction_ids) id), min_multixact)
-            LOOP
-                RETURN NEXT;
-            END LOOP;
-        END IF;
+        RETURN QUERY SELECT r.kind, locked.table_id, command_id, r.image, second_value
+        FROM lazyrep_internal.fetch_locked_rows(
+            locked.table_id, locked.row_ids, locked.kinds, locked.subtransactions, locked.needs_probe) r
+        WHERE r.image IS NOT NULL;
     END LOOP;
 END $$;
 
 REVOKE ALL ON FUNCTION lazyrep_internal.read_wal_records, lazyrep_internal.list_lock_records FROM PUBLIC;
 
--- Drops the objects with which the first release searched for row locks.
+-- Drops the objects with which earlier releases searched for row locks.
 DO $$
 DECLARE
     obsolete record;
 BEGIN
-    IF to_regclass('lazyrep_internal.applied_locking_sources') IS NULL THEN
-        RETURN;
+    IF to_regclass('lazyrep_internal.applied_locking_sources') IS NOT NULL THEN
+        FOR obsolete IN
+            SELECT oid, tgname, tgrelid FROM pg_trigger WHERE tgname = '!lazyrep_capture_lock' AND tgisinternal
+        LOOP
+            DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = obsolete.oid;
+            EXECUTE format('DROP TRIGGER %I ON %s', obsolete.tgname, obsolete.tgrelid::regclass);
+        END LOOP;
+        ALTER EXTENSION plpgsql DROP TABLE lazyrep_internal.applied_locking_sources;
+        DROP TABLE lazyrep_internal.applied_locking_sources;
     END IF;
-    FOR obsolete IN
-        SELECT oid, tgname, tgrelid FROM pg_trigger WHERE tgname = '!lazyrep_capture_lock' AND tgisinternal
-    LOOP
-        DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = obsolete.oid;
-        EXECUTE format('DROP TRIGGER %I ON %s', obsolete.tgname, obsolete.tgrelid::regclass);
-    END LOOP;
     FOR obsolete IN
         SELECT oid::regprocedure AS signature FROM pg_proc
         WHERE pronamespace = 'lazyrep_internal'::regnamespace AND ('known_rows' = ANY (proargnames)
             OR proname IN ('is_own_row_lock', 'record_skipped_row', 'has_locking_clause', 'has_lock_command',
                 'extract_conditional_upserts', 'collect_locking_sql', 'classify_locking_sql',
-                'can_reach_table', 'capture_binary_lock', 'capture_text_lock', 'update_lock_trigger'))
+                'can_reach_table', 'capture_binary_lock', 'capture_text_lock', 'update_lock_trigger',
+                'check_lost_key_share'))
     LOOP
         EXECUTE format('ALTER EXTENSION plpgsql DROP FUNCTION %1$s; DROP FUNCTION %1$s', obsolete.signature);
     END LOOP;
-    ALTER EXTENSION plpgsql DROP TABLE lazyrep_internal.applied_locking_sources;
-    DROP TABLE lazyrep_internal.applied_locking_sources;
 END $$;

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * After a random schedule at READ COMMITTED, each row lock that the contrib module pgrowlocks
+ * After a random schedule at snapshot isolation, each row lock that the contrib module pgrowlocks
  * reports has a conflict key. {@code -Dlazyrep.first_seed} and {@code -Dlazyrep.seed_count} select
  * other schedules.
  */
@@ -30,7 +30,7 @@ class HeldLockKeyTest extends SharedReplica {
   private static final List<String> LOCK_MODES =
       List.of("UPDATE", "NO KEY UPDATE", "SHARE", "KEY SHARE");
 
-  /** Formats with a row id and a lock mode. A concurrent update makes {@code value = 0} false. */
+  /** Formats with a row id and a lock mode. */
   private static final List<String> STATEMENTS =
       List.of(
           "UPDATE parents SET note = 1 WHERE id = %d AND value = 0",
@@ -94,7 +94,7 @@ class HeldLockKeyTest extends SharedReplica {
 
   private void runSchedule(Random random) {
     executeScript("UPDATE public.parents SET value = 0");
-    TestSession.Transaction transaction = session.beginAtHome();
+    TestSession.Transaction transaction = session.begin();
     boolean isOpen = true;
     for (int count = random.nextInt(MAX_STATEMENT_COUNT); count >= 0 && isOpen; count--) {
       String statement =
@@ -121,9 +121,7 @@ class HeldLockKeyTest extends SharedReplica {
         () -> executeScript("SELECT FROM pg_locks WHERE locktype = 'transactionid'").isEmpty());
   }
 
-  /**
-   * Returns whether {@code statement} has succeeded. Another transaction commits while it waits.
-   */
+  /** Returns whether {@code statement} has succeeded. Another transaction ends while it waits. */
   private boolean runBesideWriter(
       Random random, TestSession.Transaction transaction, String statement) {
     session.analyze(statement);
@@ -142,9 +140,11 @@ class HeldLockKeyTest extends SharedReplica {
         () ->
             result.isDone() || !executeScript("SELECT FROM pg_locks WHERE NOT granted").isEmpty());
     waitCount += result.isDone() ? 0 : 1;
-    executeScript("COMMIT");
+    String end = random.nextInt(4) == 0 ? "COMMIT" : "ROLLBACK";
+    history.add("concurrently: " + end);
+    executeScript(end);
     String sqlState = result.join().getSqlState();
-    assertThat(sqlState).as("%s", history).isIn("ok", "23503");
+    assertThat(sqlState).as("%s", history).isIn("ok", "23503", "40001");
     if (random.nextBoolean()) {
       history.add("concurrently: VACUUM");
       executeScript("VACUUM (TRUNCATE false) public.parents");
@@ -166,7 +166,11 @@ class HeldLockKeyTest extends SharedReplica {
       String mode = lock.getString(1).replace("For ", "");
       List<Long> expectedKeys =
           switch (mode) {
-            case "Key Share" -> List.of(valueKeys.get(id));
+            // Each statement that it blocks takes the row key too, which a write of the row has.
+            case "Key Share" ->
+                List.of(
+                    (listKeys(writeset, false).contains(rowKeys.get(id)) ? rowKeys : valueKeys)
+                        .get(id));
             case "Update" -> List.of(valueKeys.get(id), rowKeys.get(id));
             default -> List.of(rowKeys.get(id));
           };

@@ -3,12 +3,11 @@ package io.lazyrep.engine.postgres.execution;
 import static io.lazyrep.engine.postgres.execution.TestReplica.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.replica.engine.EngineTransaction;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,44 +38,18 @@ class InPlaceCommitTest extends SharedReplica {
     replica.reactor.execute(superuser::close);
   }
 
-  /**
-   * An applied writeset may have locked the waiter's other row, whose key then keeps its version.
-   */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void waiterContinuesAfterTheCommitAndIsCertifiedFromItsVersion(boolean hasAppliedWriteset) {
-    long startVersion = replica.getVersion();
-    Writeset first = finishAtHome(increment(1));
-    TestSession.Transaction waiter = otherSession.beginAtHome();
-    waiter.send(TestSession.toQueries(increment(2), increment(1) + " RETURNING value"), false);
-    waitUntil(() -> queryNumber(COUNT_WAITERS) == 1);
-
-    if (hasAppliedWriteset) {
-      session.query("UPDATE counters SET value = 0 WHERE id = 4");
-    }
-    replica.startBatch(first).join();
-    long firstVersion = replica.getVersion();
-
-    assertThat(waiter.awaitResult().getRows()).containsExactly("2");
-    Writeset second = waiter.finishWithoutCommit();
-    assertThat(listKeyVersions(second))
-        .isEqualTo(
-            hasAppliedWriteset ? List.of(startVersion, firstVersion) : List.of(firstVersion));
-    replica.startBatch(second).join();
-    assertThat(session.query(LIST_VALUES)).containsExactly("2", "1", "0", "0");
-  }
-
   @Test
   void batchMixesCommitsInPlaceWithAppliedWritesets() throws IOException {
     double commitCount = getCount("commits_in_place");
-    TestSession.Transaction abandoned = replica.openSession().beginAtHome();
+    TestSession.Transaction abandoned = beginLeased().transaction;
     abandoned.query(increment(4));
     Writeset rolledBack = abandoned.finishWithoutCommit();
     abandoned.call(EngineTransaction::abort);
-    Writeset lockOnly = finishAtHome("SELECT id FROM counters WHERE id = 3 FOR UPDATE");
+    Writeset notifier =
+        finishAtHome("SELECT id FROM counters WHERE id = 3 FOR UPDATE", "NOTIFY sales");
 
     replica
-        .startBatch(finishAtHome(increment(1)), rolledBack, finishAtHome(increment(2)), lockOnly)
+        .startBatch(finishAtHome(increment(1)), rolledBack, finishAtHome(increment(2)), notifier)
         .join();
 
     assertThat(getCount("commits_in_place")).isEqualTo(commitCount + 3);
@@ -124,22 +97,6 @@ class InPlaceCommitTest extends SharedReplica {
   }
 
   @Test
-  void waiterIsNotCertifiedFromACommitThatFails() {
-    addPositionTrigger(1, "RAISE division_by_zero;");
-    Writeset first = finishAtHome("SELECT id FROM counters WHERE id = 1 FOR UPDATE");
-    TestSession.Transaction waiter = otherSession.beginAtHome();
-    waiter.send(TestSession.toQueries(increment(1)), false);
-    waitUntil(() -> queryNumber(COUNT_WAITERS) == 1);
-
-    replica.startBatch(first).join();
-
-    waiter.awaitResult();
-    assertThat(listKeyVersions(waiter.finishWithoutCommit()))
-        .containsExactly(replica.getVersion() - 1);
-    waiter.call(EngineTransaction::abort);
-  }
-
-  @Test
   void sessionSettingsOfACommitDoNotReachOtherSessions() {
     replica
         .startBatch(
@@ -160,7 +117,7 @@ class InPlaceCommitTest extends SharedReplica {
 
   @Test
   void writesAreCapturedAfterResetAllAndRollbackTo() {
-    TestSession.Transaction transaction = session.beginAtHome();
+    TestSession.Transaction transaction = beginLeased().transaction;
     transaction.query("SAVEPOINT first", "UPDATE counters SET id = 9 WHERE id = 1");
     transaction.query("ROLLBACK TO first", "UPDATE counters SET id = 8 WHERE id = 2");
     transaction.query("RESET ALL", "UPDATE counters SET id = 7 WHERE id = 3");
@@ -173,39 +130,18 @@ class InPlaceCommitTest extends SharedReplica {
         .containsExactly("1", "4", "7", "8");
   }
 
-  @Test
-  void keyShareLockFollowsARowThatOthersUpdate() {
-    TestSession.Transaction locker = session.beginAtHome();
-    locker.query("SELECT id FROM counters WHERE id = 1 OFFSET 0 FOR KEY SHARE");
-
-    otherSession.query(increment(1));
-    otherSession.query(increment(1));
-
-    assertThat(locker.finishWithoutCommit().tables())
-        .anyMatch(access -> access.sharedKeys().length == 1);
-    locker.call(EngineTransaction::abort);
-  }
-
   private static String increment(int id) {
     return "UPDATE counters SET value = value + 1 WHERE id = " + id;
   }
 
+  private static LeasedAttempt beginLeased() {
+    return new LeasedAttempt(replica, true, TableSet.ALL);
+  }
+
   private static Writeset finishAtHome(String... statements) {
-    TestSession.Transaction transaction = replica.openSession().beginAtHome();
-    transaction.query(statements);
-    return transaction.finishWithoutCommit();
-  }
-
-  /** Returns the version from which each access of the table with a key is certified. */
-  private static List<Long> listKeyVersions(Writeset writeset) {
-    return writeset.tables().stream()
-        .filter(access -> access.table().equals("public.counters") && hasKeys(access))
-        .map(access -> Math.max(writeset.snapshotVersion(), access.stableSinceVersion()))
-        .toList();
-  }
-
-  private static boolean hasKeys(TableAccess access) {
-    return access.exclusiveKeys().length > 0;
+    LeasedAttempt attempt = beginLeased();
+    attempt.transaction.query(statements);
+    return attempt.submit();
   }
 
   /** Runs {@code body} when a client's backend commits the version {@code offset} from now. */

@@ -11,7 +11,6 @@ import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.replica.engine.EngineTransaction;
-import io.lazyrep.replica.engine.HomeContext;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -32,62 +31,7 @@ class LeaseTest extends SharedReplica {
   private static final String SEATS = "public.seats";
   private static final String LIST_VALUES = "SELECT value FROM seats ORDER BY id";
 
-  /** One transaction, and what it has told its agent. */
-  private static final class Leased implements HomeContext {
-    final TestSession.Transaction transaction;
-    final TableSet leasedTables;
-    volatile TableSet closedTables = TableSet.NONE;
-    volatile boolean hasLostLocks;
-
-    Leased(boolean isReadCommitted, TableSet leasedTables) {
-      this.leasedTables = leasedTables;
-      transaction = replica.openSession().beginLeased(isReadCommitted, this);
-    }
-
-    /** Finishes it, and takes the steps of the agent up to the submission. */
-    Writeset submit() {
-      Writeset writeset = transaction.finishWithoutCommit();
-      transaction.await(EngineTransaction::confirmLocks);
-      transaction.call(EngineTransaction::prepareCommit);
-      return writeset;
-    }
-
-    void commit(Writeset writeset) {
-      replica.commit(
-          writeset, version -> transaction.call(target -> target.commitInPlace(version)));
-    }
-
-    void send(String... statements) {
-      transaction.send(TestSession.toQueries(statements), false);
-    }
-
-    List<String> listLockedTables() {
-      return transaction.await(
-          target -> CompletableFuture.completedFuture(target.listLockedTables().names()));
-    }
-
-    @Override
-    public long getEpoch() {
-      return 1;
-    }
-
-    @Override
-    public TableSet getLeasedTables() {
-      return leasedTables;
-    }
-
-    @Override
-    public void closeTables(TableSet tables) {
-      closedTables = tables;
-    }
-
-    @Override
-    public void reportLostLocks() {
-      hasLostLocks = true;
-    }
-  }
-
-  private final List<Leased> transactions = new ArrayList<>();
+  private final List<LeasedAttempt> transactions = new ArrayList<>();
   private BackendConnection superuser;
 
   @BeforeEach
@@ -109,9 +53,9 @@ class LeaseTest extends SharedReplica {
   @Test
   void waiterContinuesAfterTheCommitInPlace() {
     double commitCount = getCommitCount();
-    Leased holder = begin(increment(1));
+    LeasedAttempt holder = begin(increment(1));
     Writeset first = holder.submit();
-    Leased waiter = startWaiter(true, increment(1) + " RETURNING value");
+    LeasedAttempt waiter = startWaiter(true, increment(1) + " RETURNING value");
 
     holder.commit(first);
 
@@ -126,7 +70,7 @@ class LeaseTest extends SharedReplica {
 
   @Test
   void unreportedRowLockConflictsWithAnUnwrittenLockAtSnapshotIsolation() {
-    Leased writer =
+    LeasedAttempt writer =
         begin(
             "SELECT FROM (SELECT FROM seats WHERE id = 1 FOR UPDATE) locked",
             "INSERT INTO orders VALUES (1)");
@@ -155,7 +99,7 @@ class LeaseTest extends SharedReplica {
 
   @Test
   void lostPendingBackendIsReportedBeforeTheApply() {
-    Leased holder = begin(increment(1));
+    LeasedAttempt holder = begin(increment(1));
     Writeset writeset = holder.submit();
 
     terminateSeatLockers();
@@ -169,7 +113,7 @@ class LeaseTest extends SharedReplica {
 
   @Test
   void backendLostBeforeTheSubmissionAbortsOnlyItsTransaction() {
-    Leased holder = begin(increment(1));
+    LeasedAttempt holder = begin(increment(1));
     holder.transaction.finishWithoutCommit();
 
     terminateSeatLockers();
@@ -186,8 +130,8 @@ class LeaseTest extends SharedReplica {
   @ParameterizedTest
   @ValueSource(strings = {"SET TRANSACTION READ ONLY", "CREATE TABLE refunds (id int)"})
   void exclusiveApplyClosesTheTablesAndAbortsTheWaiter(String lastStatement) {
-    Leased holder = begin(increment(1), lastStatement);
-    Leased waiter = startWaiter(true, "SELECT value FROM seats WHERE id = 1 FOR UPDATE");
+    LeasedAttempt holder = begin(increment(1), lastStatement);
+    LeasedAttempt waiter = startWaiter(true, "SELECT value FROM seats WHERE id = 1 FOR UPDATE");
 
     Writeset writeset = holder.submit();
 
@@ -203,9 +147,9 @@ class LeaseTest extends SharedReplica {
   void routineThatOutlastsTheDrainIsAbortedOnlyIfItUsesAClosedTable(
       String table, String expectedSqlState) {
     session.query("CREATE TABLE latch ()");
-    Leased latchHolder = begin("LOCK TABLE latch");
-    Leased holder = begin(increment(1), "SET TRANSACTION READ ONLY");
-    Leased routine =
+    LeasedAttempt latchHolder = begin("LOCK TABLE latch");
+    LeasedAttempt holder = begin(increment(1), "SET TRANSACTION READ ONLY");
+    LeasedAttempt routine =
         startWaiter(true, "DO $$ BEGIN PERFORM FROM latch; PERFORM FROM " + table + "; END $$");
     holder.submit();
 
@@ -217,8 +161,9 @@ class LeaseTest extends SharedReplica {
   @ParameterizedTest
   @CsvSource({"FOR UPDATE, 40001", "'', ok"})
   void exclusiveApplyAbortsOnlyLockingCursors(String clause, String expectedSqlState) {
-    Leased reader = begin("DECLARE open_seats CURSOR FOR SELECT id FROM seats " + clause);
-    Leased holder = begin("UPDATE seats SET id = 3 WHERE id = 1", "SET TRANSACTION READ ONLY");
+    LeasedAttempt reader = begin("DECLARE open_seats CURSOR FOR SELECT id FROM seats " + clause);
+    LeasedAttempt holder =
+        begin("UPDATE seats SET id = 3 WHERE id = 1", "SET TRANSACTION READ ONLY");
 
     holder.commit(holder.submit());
 
@@ -231,7 +176,7 @@ class LeaseTest extends SharedReplica {
     TestSession.Transaction earlier = session.begin();
     earlier.query("TRUNCATE orders");
     Writeset truncation = earlier.finishWithoutCommit();
-    Leased blocker = begin("SELECT FROM orders", increment(1));
+    LeasedAttempt blocker = begin("SELECT FROM orders", increment(1));
     Writeset writeset = blocker.submit();
     Counter abortCounter = replica.metrics.counter("lazyrep.postgres.applier_blockers_aborted");
     double abortCount = abortCounter.count();
@@ -252,8 +197,8 @@ class LeaseTest extends SharedReplica {
   void truncationCommitsInPlaceAndAbortsOnlyOlderSnapshots() {
     TestSession.Transaction snapshotReader = session.begin();
     snapshotReader.query("SELECT FROM orders");
-    Leased holder = begin("TRUNCATE seats", "INSERT INTO seats VALUES (1, 5)");
-    Leased waiter = startWaiter(true, increment(1) + " RETURNING value");
+    LeasedAttempt holder = begin("TRUNCATE seats", "INSERT INTO seats VALUES (1, 5)");
+    LeasedAttempt waiter = startWaiter(true, increment(1) + " RETURNING value");
 
     holder.commit(holder.submit());
 
@@ -264,9 +209,9 @@ class LeaseTest extends SharedReplica {
 
   @Test
   void snapshotAfterATableLockHasTheVersionOfTheHolder() {
-    Leased holder = begin(increment(1));
+    LeasedAttempt holder = begin(increment(1));
     Writeset first = holder.submit();
-    Leased waiter = startWaiter(false, "LOCK TABLE seats");
+    LeasedAttempt waiter = startWaiter(false, "LOCK TABLE seats");
     holder.commit(first);
     waiter.transaction.awaitResult();
 
@@ -279,7 +224,7 @@ class LeaseTest extends SharedReplica {
   @CsvSource({"PERFORM 1, true", "INSERT INTO orders VALUES (1), false"})
   void schemaChangeCountsOnlyFromTheFirstWrite(String firstCommand, boolean expectsNewVersion) {
     long startVersion = replica.getVersion();
-    Leased migration = begin("DO $$ BEGIN " + firstCommand + "; END $$");
+    LeasedAttempt migration = begin("DO $$ BEGIN " + firstCommand + "; END $$");
     session.query("CREATE FUNCTION get_price() RETURNS int RETURN 1");
 
     migration.transaction.query(increment(1));
@@ -299,9 +244,9 @@ class LeaseTest extends SharedReplica {
   })
   void ddlAtSnapshotIsolationConflictsWithAnAwaitedWriterOnlyAfterAQuery(
       String ddl, boolean expectsConflict) {
-    Leased holder = begin(increment(1));
+    LeasedAttempt holder = begin(increment(1));
     Writeset rows = holder.submit();
-    Leased migration = startWaiter(false, ddl);
+    LeasedAttempt migration = startWaiter(false, ddl);
     holder.commit(rows);
     migration.transaction.awaitResult();
 
@@ -316,10 +261,10 @@ class LeaseTest extends SharedReplica {
 
   @Test
   void schemaChangeTakesTheNameThatAWriterReferences() {
-    Leased writer = begin(increment(1));
+    LeasedAttempt writer = begin(increment(1));
     Writeset rows = writer.submit();
     writer.commit(rows);
-    Leased migration = begin("ALTER TABLE seats ADD price int");
+    LeasedAttempt migration = begin("ALTER TABLE seats ADD price int");
     Writeset change = migration.submit();
 
     List<String> checkedNames =
@@ -341,7 +286,7 @@ class LeaseTest extends SharedReplica {
     "DELETE FROM seats, true"
   })
   void lockOutsideTheLeaseIsAFootprintMiss(String command, boolean expectsMiss) {
-    Leased leased = new Leased(true, TableSet.of("public.orders"));
+    LeasedAttempt leased = new LeasedAttempt(replica, true, TableSet.of("public.orders"));
     transactions.add(leased);
 
     Outcome outcome = leased.transaction.run("DO $$ BEGIN " + command + "; END $$").getOutcome();
@@ -349,17 +294,47 @@ class LeaseTest extends SharedReplica {
     assertThat(outcome).isInstanceOf(expectsMiss ? Outcome.LeaseRefused.class : Outcome.Open.class);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "UPDATE seats SET value = 1 WHERE id = 1, true",
+    "SELECT lock_seat(), true",
+    "SELECT FROM seats, false",
+    "SELECT FROM pg_class, false"
+  })
+  void lockerOutsideTheLeaseIsRefusedAfterAnApply(String statement, boolean expectsRefusal) {
+    session.query(
+        "CREATE FUNCTION lock_seat() RETURNS int LANGUAGE sql AS 'SELECT 1 FROM seats LIMIT 1 FOR KEY SHARE'");
+    TestSession.Transaction transaction = session.beginReadCommitted();
+    transaction.query(statement);
+    otherSession.query("INSERT INTO orders VALUES (1)");
+
+    assertThat(transaction.run("SELECT 1").getOutcome())
+        .isInstanceOf(expectsRefusal ? Outcome.LeaseRefused.class : Outcome.Open.class);
+    transaction.call(EngineTransaction::abort);
+  }
+
+  @Test
+  void writerOutsideTheLeaseIsCertifiedFromItsFirstSnapshot() {
+    long startVersion = replica.getVersion();
+    TestSession.Transaction transaction = session.beginReadCommitted();
+    transaction.query("SELECT FROM seats");
+    otherSession.query(increment(1));
+    transaction.query(increment(1));
+
+    assertThat(transaction.finishWithoutCommit().snapshotVersion()).isEqualTo(startVersion);
+  }
+
   /** Runs {@code statements} at READ COMMITTED, with all tables leased. */
-  private Leased begin(String... statements) {
-    Leased leased = new Leased(true, TableSet.ALL);
+  private LeasedAttempt begin(String... statements) {
+    LeasedAttempt leased = new LeasedAttempt(replica, true, TableSet.ALL);
     transactions.add(leased);
     Stream.of(statements).forEach(session::analyze);
     Stream.of(statements).forEach(leased.transaction::query);
     return leased;
   }
 
-  private Leased startWaiter(boolean isReadCommitted, String statement) {
-    Leased waiter = new Leased(isReadCommitted, TableSet.ALL);
+  private LeasedAttempt startWaiter(boolean isReadCommitted, String statement) {
+    LeasedAttempt waiter = new LeasedAttempt(replica, isReadCommitted, TableSet.ALL);
     transactions.add(waiter);
     waiter.send(statement);
     waitUntil(

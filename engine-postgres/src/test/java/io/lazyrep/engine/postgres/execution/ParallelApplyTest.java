@@ -116,7 +116,7 @@ class ParallelApplyTest {
   void noParallelBatchStartsDuringAStatementAtReadCommitted() {
     Writeset writeset = capture(UPDATE_ALL);
     executeScript("BEGIN; LOCK TABLE public.locked");
-    TestSession.Transaction reader = session.beginAtHome();
+    TestSession.Transaction reader = session.beginReadCommitted();
     reader.send(TestSession.toQueries("TABLE locked", LIST_VALUES), true);
     waitUntil(() -> queryNumber("SELECT count(*) FROM pg_locks WHERE NOT granted") == 1);
     double workerSum = getWorkerSum();
@@ -131,7 +131,7 @@ class ParallelApplyTest {
   @Test
   void statementAtReadCommittedWaitsForTheRunningParallelBatch() {
     Writeset writeset = capture(UPDATE_ALL);
-    TestSession.Transaction reader = session.beginAtHome();
+    TestSession.Transaction reader = session.beginReadCommitted();
     assertThat(reader.query(LIST_VALUES)).containsExactly("0|100");
     addWorkerTrigger("DEFERRED", "1", "PERFORM pg_sleep(0.3);");
 

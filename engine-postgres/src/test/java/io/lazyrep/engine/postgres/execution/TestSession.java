@@ -99,10 +99,10 @@ final class TestSession {
     private final EngineTransaction transaction;
 
     private Transaction(boolean isExplicit) {
-      this(isExplicit, false, false);
+      this(isExplicit, false);
     }
 
-    private Transaction(boolean isExplicit, boolean isReadCommitted, boolean isAtHome) {
+    private Transaction(boolean isExplicit, boolean isReadCommitted) {
       TransactionStart start =
           new TransactionStart(
               id,
@@ -113,7 +113,7 @@ final class TestSession {
               isPinned,
               TransactionStart.Mode.NORMAL,
               isReadCommitted,
-              isAtHome,
+              false,
               Map.of(),
               false,
               null);
@@ -240,14 +240,14 @@ final class TestSession {
     return new Transaction(true);
   }
 
-  /** Begins a transaction at READ COMMITTED that commits in place. */
-  Transaction beginAtHome() {
-    return new Transaction(true, true, true);
+  /** Begins a transaction at READ COMMITTED outside the lease. */
+  Transaction beginReadCommitted() {
+    return new Transaction(true, true);
   }
 
   /** Begins a transaction under the lease of {@code home}. */
   Transaction beginLeased(boolean isReadCommitted, HomeContext home) {
-    Transaction transaction = new Transaction(true, isReadCommitted, true);
+    Transaction transaction = new Transaction(true, isReadCommitted);
     transaction.call(target -> target.enterLease(home));
     return transaction;
   }
