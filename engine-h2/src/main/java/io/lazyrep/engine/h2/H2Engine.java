@@ -15,7 +15,9 @@ import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.engine.h2.backup.CheckpointImage;
 import io.lazyrep.engine.h2.storage.DatabaseState;
 import io.lazyrep.engine.h2.storage.LocalRowLocks;
+import io.lazyrep.engine.h2.storage.LocalTableLocks;
 import io.lazyrep.engine.h2.storage.WritesetApplier;
+import io.lazyrep.replica.apply.AppliedVersion;
 import io.lazyrep.replica.engine.ChangeReport;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineContext;
@@ -44,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * The embedded engine: H2 plans and executes SQL over immutable in-memory trees.
  *
  * <p>A snapshot is a reference to the current {@link DatabaseState}, and a transaction writes to a
- * private copy. So transactions never block the applier or each other.
+ * private copy. So transactions never block the applier, and wait only for table locks.
  */
 public final class H2Engine implements Engine {
   /** The file in the engine's directory that {@link #start} recovers from. */
@@ -63,6 +65,7 @@ public final class H2Engine implements Engine {
   private final ScheduledExecutorService heapThread =
       Executors.newSingleThreadScheduledExecutor(createThreadFactory("heap"));
   private final ExecutionServices services;
+  private final AppliedVersion publishedVersion = new AppliedVersion(() -> {});
   private volatile @Nullable DatabaseState state;
 
   /** Distinguishes an apply that was running when the engine restarted. */
@@ -84,7 +87,8 @@ public final class H2Engine implements Engine {
             context.createSequenceAllocator(),
             ThreadLocal.withInitial(() -> new Planner(cluster.database())),
             new HeapGuard(),
-            new LocalRowLocks());
+            new LocalRowLocks(),
+            new LocalTableLocks());
     heapThread.scheduleWithFixedDelay(
         services.heapGuard()::checkHeap,
         0,
@@ -120,7 +124,7 @@ public final class H2Engine implements Engine {
 
   @Override
   public EngineTransaction begin(TransactionStart start, TransactionListener listener) {
-    return new H2Transaction(services, start, listener);
+    return new H2Transaction(services, publishedVersion, start, listener);
   }
 
   /** No session is ever pinned. */
@@ -230,6 +234,7 @@ public final class H2Engine implements Engine {
     if (generation == startCount) {
       DatabaseState previous = state;
       state = next;
+      publishedVersion.set(next.getPosition().version());
       if (previous == null || previous.getCatalog() != next.getCatalog()) {
         services
             .sequences()

@@ -1,11 +1,16 @@
 package io.lazyrep.engine.h2;
 
+import io.lazyrep.core.SqlError;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.replica.apply.AppliedVersion;
 import io.lazyrep.replica.engine.EngineTransaction;
+import io.lazyrep.replica.engine.HomeContext;
 import io.lazyrep.replica.engine.TransactionListener;
 import io.lazyrep.replica.sequence.TransactionSequences;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -13,21 +18,34 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Schedules one transaction. A run starts on the event loop, because a typical statement takes less
  * time than a hand-off between threads, and moves to a worker when it needs longer. A transaction
- * that is idle or paused holds no thread. All fields belong to the event loop.
+ * that is idle, paused or waiting for a table lock holds no thread. All fields belong to the event
+ * loop.
  */
 final class H2Transaction implements EngineTransaction {
+  private static final SqlError LOCK_TIMEOUT =
+      SqlError.of("55P03", "canceling statement due to lock timeout");
+
   private final ExecutionServices services;
+  private final AppliedVersion publishedVersion;
   private final TransactionListener listener;
   private final SequenceDrawer sequences;
   private final TransactionState state;
   private final OperationRunner runner;
+  private Cancellable lockTimer = () -> {};
+  private boolean isUnderLease;
   private boolean isFinishing;
   private boolean isAborted;
   private boolean isOutputPaused;
   private boolean isWaitingToResume;
 
-  H2Transaction(ExecutionServices services, TransactionStart start, TransactionListener listener) {
+  /** {@code publishedVersion} is the version of a new snapshot. */
+  H2Transaction(
+      ExecutionServices services,
+      AppliedVersion publishedVersion,
+      TransactionStart start,
+      TransactionListener listener) {
     this.services = services;
+    this.publishedVersion = publishedVersion;
     this.listener = listener;
     sequences =
         new SequenceDrawer(
@@ -36,7 +54,13 @@ final class H2Transaction implements EngineTransaction {
                 services.sequences(),
                 start.session(),
                 (claim, next) -> listener.onLockCall(claim, result -> next.run())));
-    state = new TransactionState(services, start.state(), start.isReadOnly(), sequences);
+    state =
+        new TransactionState(
+            services,
+            start.state(),
+            start.isReadOnly(),
+            sequences,
+            () -> services.eventLoop().execute(this::resumeUnlessWaiting));
     runner = new OperationRunner(state);
   }
 
@@ -45,6 +69,18 @@ final class H2Transaction implements EngineTransaction {
     isFinishing = finish;
     runner.beginRun(operations, finish);
     reportLater(runner.advance(true));
+  }
+
+  @Override
+  public void enterLease(HomeContext context) {
+    isUnderLease = true;
+    runner.enterLease();
+  }
+
+  /** The applier writes the rows. The next holder of a table lock must see them. */
+  @Override
+  public void commitInPlace(long version) {
+    publishedVersion.runAt(version, this::abort);
   }
 
   @Override
@@ -69,16 +105,16 @@ final class H2Transaction implements EngineTransaction {
   public void abort() {
     isAborted = true;
     sequences.close();
+    lockTimer.cancel();
     state.releaseRowLocks();
+    state.getTableLocks().close();
     state.requestCancel();
   }
 
   @Override
   public void setOutputPaused(boolean paused) {
     isOutputPaused = paused;
-    if (!paused) {
-      resume();
-    }
+    resumeUnlessWaiting();
   }
 
   private void reportLater(OperationRunner.Progress progress) {
@@ -98,7 +134,33 @@ final class H2Transaction implements EngineTransaction {
       listener.onOutput(messages);
     }
     isWaitingToResume = true;
-    if (!isOutputPaused) {
+    if (state.getTableLocks().isBlocked()) {
+      startLockTimer();
+    }
+    resumeUnlessWaiting();
+  }
+
+  private void startLockTimer() {
+    long lockMillis = state.getTimeoutMillis("lock_timeout");
+    long statementMillis = state.getTimeoutMillis("statement_timeout");
+    boolean isLockTimeout =
+        lockMillis > 0 && (statementMillis == 0 || lockMillis < statementMillis);
+    if (isLockTimeout || statementMillis > 0) {
+      lockTimer =
+          services
+              .eventLoop()
+              .schedule(
+                  Duration.ofMillis(isLockTimeout ? lockMillis : statementMillis),
+                  () -> {
+                    state.interrupt(
+                        isLockTimeout ? LOCK_TIMEOUT : TransactionState.STATEMENT_TIMEOUT);
+                    resume();
+                  });
+    }
+  }
+
+  private void resumeUnlessWaiting() {
+    if (!isOutputPaused && !state.getTableLocks().isBlocked()) {
       resume();
     }
   }
@@ -107,8 +169,15 @@ final class H2Transaction implements EngineTransaction {
     if (isAborted) {
       return;
     }
-    if (endsLocks(completed.completion().outcome())) {
+    Outcome outcome = completed.completion().outcome();
+    state.getTableLocks().cancelWait();
+    if (endsLocks(outcome)) {
       state.releaseRowLocks();
+      if (!(isUnderLease
+          && outcome instanceof Outcome.Finished finished
+          && finished.writeset() != null)) {
+        state.getTableLocks().close();
+      }
     }
     listener.onComplete(completed.messages(), completed.completion());
   }
@@ -121,6 +190,7 @@ final class H2Transaction implements EngineTransaction {
   private void resume() {
     if (isWaitingToResume && !isAborted) {
       isWaitingToResume = false;
+      lockTimer.cancel();
       services
           .workers()
           .execute(

@@ -9,6 +9,7 @@ import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.h2.dialect.H2Errors;
 import io.lazyrep.engine.h2.dialect.Plan;
+import io.lazyrep.engine.h2.storage.TableLock;
 import io.lazyrep.engine.h2.types.PgType;
 import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.BindArguments;
@@ -38,7 +39,6 @@ final class OperationRunner {
   private static final int MAX_RETAINED_BUFFER_BYTES = 4 * TransactionListener.OUTPUT_CHUNK_BYTES;
   private static final byte[] NO_BYTES = {};
   private static final int MAX_INLINE_OPERATIONS = 256;
-  private static final int MAX_INLINE_CHANGES = 2048;
 
   /** Why {@link #advance} returned. */
   sealed interface Progress {
@@ -54,6 +54,7 @@ final class OperationRunner {
   private @Nullable Map<String, String> reportedVariables;
   private List<Operation> operations = List.of();
   private boolean finish;
+  private boolean isUnderLease;
   private int operationIndex;
 
   /** The portal whose rows the current operation is sending. */
@@ -72,6 +73,11 @@ final class OperationRunner {
     this.transaction = transaction;
     initialSettings = transaction.getSettings();
     reportedSettings = initialSettings;
+  }
+
+  /** Its finish then waits for the table locks of others, and takes those of its writeset. */
+  void enterLease() {
+    isUnderLease = true;
   }
 
   void beginRun(List<Operation> newOperations, boolean newFinish) {
@@ -105,7 +111,7 @@ final class OperationRunner {
       Outcome outcome =
           finish
               ? finishTransaction()
-              : new Outcome.Open(transaction.hasWrites() || hasChangedSettings());
+              : new Outcome.Open(transaction.hasEffects() || hasChangedSettings());
       return complete(output, outcome);
     } catch (RuntimeException | VirtualMachineError failure) {
       output.writerIndex(completeOutputLength);
@@ -255,12 +261,9 @@ final class OperationRunner {
   }
 
   private Outcome finishTransaction() {
-    Writeset writeset = null;
-    if (transaction.hasWrites()) {
-      if (transaction.getWorkspace().getChangeCount() > MAX_INLINE_CHANGES) {
-        transaction.requireWorker();
-      }
-      writeset = transaction.getWorkspace().buildWriteset();
+    Writeset writeset = transaction.buildWriteset();
+    if (writeset != null && isUnderLease) {
+      transaction.lockTables(writeset.tables().stream().map(TableLock::of).toList(), true);
     }
     return new Outcome.Finished(
         writeset,

@@ -7,6 +7,7 @@ import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TableReference;
 import io.lazyrep.core.writeset.Notification;
+import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.h2.dialect.DdlRunner;
 import io.lazyrep.engine.h2.dialect.DialectCursor;
 import io.lazyrep.engine.h2.dialect.DmlPlan;
@@ -18,7 +19,9 @@ import io.lazyrep.engine.h2.dialect.TableSetAnalyzer;
 import io.lazyrep.engine.h2.storage.DatabaseState;
 import io.lazyrep.engine.h2.storage.FunctionContext;
 import io.lazyrep.engine.h2.storage.LocalRowLocks;
+import io.lazyrep.engine.h2.storage.LocalTableLocks;
 import io.lazyrep.engine.h2.storage.SchemaDefinition;
+import io.lazyrep.engine.h2.storage.TableLock;
 import io.lazyrep.engine.h2.storage.Workspace;
 import io.lazyrep.engine.h2.types.Refusals;
 import io.lazyrep.pgwire.WireFormat;
@@ -55,6 +58,9 @@ final class TransactionState implements FunctionContext {
   /** The longest statement that the event loop parses itself. */
   static final int MAX_INLINE_TEXT_LENGTH = 4096;
 
+  static final SqlError STATEMENT_TIMEOUT =
+      SqlError.of(SqlError.QUERY_CANCELED, "canceling statement due to statement timeout");
+
   /** After this time on the event loop, a run repeats its current statement on a worker. */
   private static final long INLINE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -65,10 +71,14 @@ final class TransactionState implements FunctionContext {
   private static final String ANALYSIS_TIMEOUT = "1s";
 
   private static final long SLEEP_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int MAX_INLINE_CHANGES = 2048;
   private static final int MAX_NOTIFICATION_BYTES = 8000;
   private static final String LAST_VALUE_KEY = "lastval";
 
-  /** Thrown on the event loop by work that must not block it. */
+  /**
+   * Repeats the operation on a worker: because it must not block the event loop, or after the wait
+   * for a table lock.
+   */
   static final class WorkerRequiredException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
@@ -78,10 +88,15 @@ final class TransactionState implements FunctionContext {
   }
 
   private record Savepoint(
-      String name, Workspace.Mark mark, SessionSettings settings, long bindCount) {}
+      String name,
+      Workspace.Mark mark,
+      SessionSettings settings,
+      long bindCount,
+      int tableLockCount) {}
 
   private final ExecutionServices services;
   private final LocalRowLocks.Holder rowLocks;
+  private final LocalTableLocks.Holder tableLocks;
 
   /** Null in a transaction of the engine itself, which draws no values. */
   private final @Nullable SequenceDrawer sequences;
@@ -116,10 +131,12 @@ final class TransactionState implements FunctionContext {
       ExecutionServices services,
       SessionState state,
       boolean isReadOnly,
-      @Nullable SequenceDrawer sequences) {
+      @Nullable SequenceDrawer sequences,
+      Runnable lockListener) {
     this.sequences = sequences;
     this.services = services;
     rowLocks = services.rowLocks().createHolder();
+    tableLocks = services.tableLocks().createHolder(lockListener);
     settings = SessionSettings.of(state, isReadOnly);
   }
 
@@ -130,7 +147,7 @@ final class TransactionState implements FunctionContext {
       SessionState state,
       Statement statement,
       boolean isInline) {
-    TransactionState transaction = new TransactionState(services, state, false, null);
+    TransactionState transaction = new TransactionState(services, state, false, null, () -> {});
     transaction.workspace = new Workspace(snapshot, transaction, transaction.rowLocks);
     transaction.hasSnapshot = true;
     transaction.setInline(isInline);
@@ -176,9 +193,7 @@ final class TransactionState implements FunctionContext {
   }
 
   Plan findPlan(Statement statement) {
-    if (!hasSnapshot) {
-      workspace = new Workspace(services.snapshots().get(), this, rowLocks);
-    }
+    refreshWorkspace();
     getWorkspace().attachThread();
     Planner planner = services.planners().get();
     scope = planner.enterScope(getWorkspace().getCatalog(), settings);
@@ -189,9 +204,14 @@ final class TransactionState implements FunctionContext {
       }
       plan = createPlan(planner, statement);
     }
-    hasSnapshot |=
-        plan.getWriteCommand() != null || !(plan instanceof UtilityStatements.UtilityPlan);
+    hasSnapshot |= !(plan instanceof UtilityStatements.UtilityPlan);
     return plan;
+  }
+
+  private void refreshWorkspace() {
+    if (!hasSnapshot) {
+      workspace = new Workspace(services.snapshots().get(), this, rowLocks);
+    }
   }
 
   private Plan createPlan(Planner planner, Statement statement) {
@@ -210,11 +230,16 @@ final class TransactionState implements FunctionContext {
 
   /** Returns 0 if {@code statement_timeout} is disabled. */
   private long computeStatementDeadline() {
-    String timeout = settings.findRawValue("statement_timeout");
-    long timeoutMillis = timeout == null ? 0 : Parameters.parseMillis(timeout);
+    long timeoutMillis = getTimeoutMillis("statement_timeout");
     return timeoutMillis == 0
         ? 0
         : System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+  }
+
+  /** Returns 0 if the setting {@code name} is disabled. */
+  long getTimeoutMillis(String name) {
+    String timeout = settings.findRawValue(name);
+    return timeout == null ? 0 : Parameters.parseMillis(timeout);
   }
 
   /** Runs the plan that {@link #findPlan} has just returned. A failure leaves no effect. */
@@ -238,7 +263,14 @@ final class TransactionState implements FunctionContext {
     Map<String, String> oldVariables = changedVariables;
     try {
       setRunningSession(getScope().session());
-      return plan.execute(getWorkspace(), parameters);
+      Plan.Result result = plan.execute(getWorkspace(), parameters);
+      if (plan instanceof DmlPlan dml) {
+        getWorkspace().addWriteTarget(dml.getTable());
+      } else if (writeCommand != null) {
+        lockChangedTables(mark);
+      }
+      hasSnapshot |= getWorkspace().hasEffects();
+      return result;
     } catch (RuntimeException | VirtualMachineError failure) {
       getWorkspace().rollbackTo(mark);
       settings = oldSettings;
@@ -257,6 +289,32 @@ final class TransactionState implements FunctionContext {
         services.planners().get().releaseResults(statement);
       }
     }
+  }
+
+  /** DDL finds its tables by running. If it takes the snapshot, that must follow its locks. */
+  private void lockChangedTables(Workspace.Mark mark) {
+    int lockCount = tableLocks.listLocks().size();
+    lockTables(getWorkspace().listSchemaLocks(mark), true);
+    if (!hasSnapshot
+        && tableLocks.listLocks().size() > lockCount
+        && services.snapshots().get().getPosition().version() > getSnapshotVersion()) {
+      throw new WorkerRequiredException();
+    }
+  }
+
+  /** {@code waits} is false for {@code NOWAIT}. */
+  void lockTables(List<TableLock> locks, boolean waits) {
+    checkCancel();
+    if (!tableLocks.tryAcquire(locks)) {
+      throw waits
+          ? new WorkerRequiredException()
+          : new SqlErrorException(
+              "55P03", "could not obtain lock on relation \"" + locks.get(0).name() + "\"");
+    }
+  }
+
+  LocalTableLocks.Holder getTableLocks() {
+    return tableLocks;
   }
 
   String runDdl(NameScope ddlScope, List<Token> tokens) {
@@ -318,10 +376,7 @@ final class TransactionState implements FunctionContext {
 
   private RuntimeException createInterruption() {
     checkCancel();
-    return isInline
-        ? new WorkerRequiredException()
-        : new SqlErrorException(
-            SqlError.QUERY_CANCELED, "canceling statement due to statement timeout");
+    return isInline ? new WorkerRequiredException() : new SqlErrorException(STATEMENT_TIMEOUT);
   }
 
   void requireWorker() {
@@ -354,8 +409,26 @@ final class TransactionState implements FunctionContext {
     return workspace == null ? 0 : workspace.getSnapshotVersion();
   }
 
-  boolean hasWrites() {
+  /** Whether a rollback would differ from a commit, also for those who wait for its locks. */
+  boolean hasEffects() {
+    return hasChanges() || !tableLocks.listLocks().isEmpty();
+  }
+
+  private boolean hasChanges() {
     return workspace != null && workspace.hasEffects();
+  }
+
+  /** Returns null if the transaction has only read, or shared table locks. */
+  @Nullable Writeset buildWriteset() {
+    List<TableLock> locks = tableLocks.listLocks();
+    if (!hasChanges() && locks.stream().noneMatch(TableLock::isExclusive)) {
+      return null;
+    }
+    refreshWorkspace();
+    if (getWorkspace().getChangeCount() > MAX_INLINE_CHANGES) {
+      requireWorker();
+    }
+    return getWorkspace().buildWriteset(locks);
   }
 
   /** Any thread may call it. */
@@ -385,7 +458,9 @@ final class TransactionState implements FunctionContext {
   }
 
   void createSavepoint(String name) {
-    savepoints.add(new Savepoint(name, getWorkspace().createMark(), settings, bindCount));
+    savepoints.add(
+        new Savepoint(
+            name, getWorkspace().createMark(), settings, bindCount, tableLocks.listLocks().size()));
     hasSnapshot = true;
   }
 
@@ -397,6 +472,7 @@ final class TransactionState implements FunctionContext {
     int index = findSavepoint(name);
     savepoints.subList(index + 1, savepoints.size()).clear();
     getWorkspace().rollbackTo(savepoints.get(index).mark());
+    tableLocks.releaseLocks(savepoints.get(index).tableLockCount());
     settings = savepoints.get(index).settings();
     portals.values().removeIf(portal -> portal.bindIndex >= savepoints.get(index).bindCount());
   }

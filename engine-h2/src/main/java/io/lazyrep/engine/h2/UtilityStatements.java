@@ -1,12 +1,14 @@
 package io.lazyrep.engine.h2;
 
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.writeset.ReadLocks;
 import io.lazyrep.engine.h2.dialect.DialectCursor;
 import io.lazyrep.engine.h2.dialect.NameScope;
 import io.lazyrep.engine.h2.dialect.ObjectName;
 import io.lazyrep.engine.h2.dialect.Plan;
 import io.lazyrep.engine.h2.storage.SqlFunctions;
 import io.lazyrep.engine.h2.storage.StoredTable;
+import io.lazyrep.engine.h2.storage.TableLock;
 import io.lazyrep.engine.h2.storage.Workspace;
 import io.lazyrep.engine.h2.types.PgType;
 import io.lazyrep.engine.h2.types.Refusals;
@@ -198,23 +200,31 @@ final class UtilityStatements {
         transaction -> transaction.getWorkspace().truncateTables(tables, cascades));
   }
 
-  /** The modes that do not conflict with writers need no conflict key. */
+  /** The modes that exclude any writer, {@code SHARE} too, also exclude each other. */
   private static Plan planLock(DialectCursor cursor, NameScope scope) {
     List<StoredTable> tables = readTables(cursor, scope);
-    boolean isWeak = cursor.isAt("in", "access", "share") || cursor.isAt("in", "row");
+    boolean isReadLock = cursor.isAt("in", "access", "share");
+    boolean excludesReaders = !cursor.isAt("in") || cursor.isAt("in", "access", "exclusive");
+    boolean isExclusive = !isReadLock && !cursor.isAt("in", "row");
     if (cursor.accept("in")) {
       cursor.readUntil("mode");
       cursor.expect("mode");
     }
-    cursor.accept("nowait");
+    boolean waits = !cursor.accept("nowait");
     cursor.expectEnd();
+    List<TableLock> locks = new ArrayList<>();
+    for (StoredTable table : tables) {
+      if (!isReadLock) {
+        locks.add(new TableLock(table.getQualifiedName(), isExclusive));
+      }
+      if (isReadLock || excludesReaders) {
+        locks.add(new TableLock(ReadLocks.getName(table.getQualifiedName()), isExclusive));
+      }
+    }
     return createPlan(
         "LOCK TABLE",
-        isWeak ? null : "LOCK TABLE",
-        transaction ->
-            tables.stream()
-                .filter(table -> !isWeak)
-                .forEach(transaction.getWorkspace()::lockTable));
+        isExclusive ? "LOCK TABLE" : null,
+        transaction -> transaction.lockTables(locks, waits));
   }
 
   private static List<StoredTable> readTables(DialectCursor cursor, NameScope scope) {

@@ -6,6 +6,7 @@ import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.engine.h2.storage.DatabaseState;
 import io.lazyrep.engine.h2.storage.LocalRowLocks;
+import io.lazyrep.engine.h2.storage.LocalTableLocks;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -33,10 +34,11 @@ final class WarmUp {
             shared.sequences(),
             shared.planners(),
             new HeapGuard(),
-            new LocalRowLocks());
+            new LocalRowLocks(),
+            new LocalTableLocks());
     TransactionState transaction =
         new TransactionState(
-            services, new SessionState("", Map.of(), Map.of(), Map.of()), false, null);
+            services, new SessionState("", Map.of(), Map.of(), Map.of()), false, null, () -> {});
     OperationRunner runner = new OperationRunner(transaction);
     runner.beginRun(
         STATEMENTS.stream()

@@ -104,6 +104,20 @@ class ConflictKeysTest extends EngineTest {
   }
 
   @Test
+  void aTableLockConflictsWithAWriterOfAnotherTableThatItWouldBlock() {
+    database.executeSuccessfully("CREATE TABLE sales (id int)");
+    String sale = "; INSERT INTO sales VALUES (1)";
+    assertThat(haveConflict("LOCK t", "SELECT * FROM t" + sale)).isTrue();
+    assertThat(haveConflict("LOCK t", "SELECT count(*) FROM t" + sale)).isTrue();
+    assertThat(haveConflict("LOCK t", "LOCK t IN ACCESS SHARE MODE" + sale)).isTrue();
+    assertThat(haveConflict("LOCK t IN SHARE MODE", "DELETE FROM t WHERE id = 9" + sale)).isTrue();
+    assertThat(haveConflict("LOCK t IN SHARE MODE", "LOCK t IN ROW EXCLUSIVE MODE" + sale))
+        .isTrue();
+    assertThat(haveConflict("LOCK t IN EXCLUSIVE MODE", "SELECT * FROM t" + sale)).isFalse();
+    assertThat(haveConflict("UPDATE t SET n = 1", "SELECT * FROM t" + sale)).isFalse();
+  }
+
+  @Test
   void indexesRowsThatCommitBeforeAConcurrentCreateIndex() {
     Writeset ddl = database.capture("CREATE INDEX ON t (n)");
     assertThat(ddl.tables()).isEmpty();

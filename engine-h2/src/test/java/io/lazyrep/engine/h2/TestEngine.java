@@ -18,6 +18,7 @@ import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.pgwire.WireFormat;
@@ -37,7 +38,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -48,6 +51,7 @@ final class TestEngine implements AutoCloseable {
 
   private final EventLoop loop = new DefaultEventLoop();
   private final Map<String, Long> counters = new HashMap<>();
+  final BlockingQueue<Runnable> timers = new LinkedBlockingQueue<>();
   final H2Engine engine;
   SessionState sessionState = new SessionState("owner", Map.of(), Map.of(), Map.of());
   long version;
@@ -71,6 +75,8 @@ final class TestEngine implements AutoCloseable {
             Map.of(
                 "execute",
                 arguments -> loop.execute((Runnable) arguments[0]),
+                "schedule",
+                arguments -> timers.add((Runnable) arguments[1]),
                 "getNanoTime",
                 arguments -> {}));
     CertifierClient certifier =
@@ -108,7 +114,7 @@ final class TestEngine implements AutoCloseable {
     }
   }
 
-  /** Implements the methods of {@code type} that the engine may call. They return 0 or null. */
+  /** Implements the methods of {@code type} that the engine may call. Their results are dummies. */
   private static <T> T createFake(Class<T> type, Map<String, Consumer<Object[]>> implementations) {
     return type.cast(
         Proxy.newProxyInstance(
@@ -117,6 +123,9 @@ final class TestEngine implements AutoCloseable {
             (proxy, method, arguments) -> {
               assertThat(implementations).containsKey(method.getName());
               implementations.get(method.getName()).accept(arguments);
+              if (method.getReturnType() == Cancellable.class) {
+                return (Cancellable) () -> {};
+              }
               return method.getReturnType() == long.class ? Long.valueOf(0) : null;
             }));
   }

@@ -20,7 +20,7 @@ sealed interface Change {
   record Reference(TableLayout layout, Value[] parentRow, int[] columns) implements Change {}
 
   /** The transaction relies on all rows of the table. */
-  record TableLock(TableLayout layout) implements Change {}
+  record Validation(TableLayout layout) implements Change {}
 
   record Truncation(TableLayout layout) implements Change {}
 

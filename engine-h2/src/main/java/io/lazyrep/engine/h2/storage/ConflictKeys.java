@@ -2,6 +2,7 @@ package io.lazyrep.engine.h2.storage;
 
 import io.lazyrep.core.Hashing;
 import io.lazyrep.core.scope.ScopeSet;
+import io.lazyrep.core.writeset.ReadLocks;
 import io.lazyrep.core.writeset.TableAccess;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -88,8 +89,16 @@ final class ConflictKeys {
         reference.columns());
   }
 
-  void addTableLock(TableLayout layout) {
-    getKeys(layout, TableAccess.Mode.EXCLUSIVE);
+  void addTableLock(TableLock lock) {
+    getKeys(
+        lock.name(), lock.isExclusive() ? TableAccess.Mode.EXCLUSIVE : TableAccess.Mode.REFERENCE);
+  }
+
+  /** Must follow all other keys. Any other access of {@code table} has the same conflict. */
+  void addRead(String table) {
+    if (!keysByTable.containsKey(table)) {
+      getKeys(ReadLocks.getName(table), TableAccess.Mode.REFERENCE);
+    }
   }
 
   int getKeyCount() {
@@ -128,7 +137,11 @@ final class ConflictKeys {
   }
 
   private TableKeys getKeys(TableLayout layout, TableAccess.Mode mode) {
-    TableKeys keys = keysByTable.computeIfAbsent(layout.name(), name -> new TableKeys());
+    return getKeys(layout.name(), mode);
+  }
+
+  private TableKeys getKeys(String table, TableAccess.Mode mode) {
+    TableKeys keys = keysByTable.computeIfAbsent(table, name -> new TableKeys());
     if (mode.compareTo(keys.mode) > 0) {
       keys.mode = mode;
     }

@@ -7,8 +7,10 @@ import io.lazyrep.core.writeset.Writeset;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.h2.engine.SessionLocal;
@@ -57,6 +59,11 @@ public final class Workspace {
   private final FunctionContext functionContext;
   private final LocalRowLocks.Holder localLocks;
   private final List<Change> changes = new ArrayList<>();
+
+  /** A rollback keeps both, because the client has seen the results. */
+  private final Set<String> readTables = new LinkedHashSet<>();
+
+  private final Set<String> writeTargets = new LinkedHashSet<>();
   private Catalog catalog;
 
   /** The tables at the start of the statement. As in PostgreSQL, it never sees its own writes. */
@@ -162,9 +169,10 @@ public final class Workspace {
     return !changes.isEmpty();
   }
 
-  /** Returns null if the transaction has only read. */
-  public @Nullable Writeset buildWriteset() {
-    return changes.isEmpty() ? null : WritesetBuilder.build(snapshotVersion, changes);
+  public Writeset buildWriteset(List<TableLock> heldLocks) {
+    List<TableLock> locks = new ArrayList<>(heldLocks);
+    writeTargets.forEach(table -> locks.add(new TableLock(table, false)));
+    return WritesetBuilder.build(snapshotVersion, changes, locks, readTables);
   }
 
   public void addNotification(Notification notification) {
@@ -172,8 +180,26 @@ public final class Workspace {
   }
 
   /** Makes the transaction conflict with every concurrent access to {@code table}. */
-  public void lockTable(StoredTable table) {
-    changes.add(new Change.TableLock(table.getLayout()));
+  void lockTable(StoredTable table) {
+    changes.add(new Change.Validation(table.getLayout()));
+  }
+
+  /** A write conflicts with a lock of {@code table} even if it matches no row. */
+  public void addWriteTarget(StoredTable table) {
+    writeTargets.add(table.getLayout().name());
+  }
+
+  /** Returns the locks of the tables that were validated or truncated since {@code mark}. */
+  public List<TableLock> listSchemaLocks(Mark mark) {
+    List<TableLock> locks = new ArrayList<>();
+    for (Change change : changes.subList(mark.changeCount, changes.size())) {
+      if (change instanceof Change.Validation validation) {
+        locks.add(new TableLock(validation.layout().name(), true));
+      } else if (change instanceof Change.Truncation truncation) {
+        locks.add(new TableLock(truncation.layout().name(), true));
+      }
+    }
+    return locks;
   }
 
   /** Locks the rows of {@code table} whose keys start at {@code keyIndex} in {@code results}. */
@@ -264,6 +290,7 @@ public final class Workspace {
   }
 
   TableData getVisibleData(StoredTable table) {
+    readTables.add(table.getLayout().name());
     TableData replacement = writer == null ? null : writer.findReturnedData(table);
     return replacement != null ? replacement : visibleTables[table.getLayout().tableIndex()];
   }

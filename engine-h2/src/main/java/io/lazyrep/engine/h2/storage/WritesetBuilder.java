@@ -27,13 +27,16 @@ final class WritesetBuilder {
 
   private WritesetBuilder() {}
 
-  static Writeset build(long snapshotVersion, List<Change> changes) {
+  static Writeset build(
+      long snapshotVersion, List<Change> changes, List<TableLock> locks, Set<String> readTables) {
     WritesetBuilder builder = new WritesetBuilder();
     for (int i = 0; i < changes.size(); i++) {
       if (!isSuperseded(changes, i)) {
         builder.addChange(changes.get(i));
       }
     }
+    locks.forEach(builder.keys::addTableLock);
+    readTables.forEach(builder.keys::addRead);
     return new Writeset(
         snapshotVersion,
         builder.changesSchema,
@@ -61,10 +64,10 @@ final class WritesetBuilder {
       keys.addRowLock(lock);
     } else if (change instanceof Change.Reference reference) {
       keys.addReference(reference);
-    } else if (change instanceof Change.TableLock lock) {
-      keys.addTableLock(lock.layout());
+    } else if (change instanceof Change.Validation validation) {
+      keys.addTableLock(new TableLock(validation.layout().name(), true));
     } else if (change instanceof Change.Truncation truncation) {
-      keys.addTableLock(truncation.layout());
+      keys.addTableLock(new TableLock(truncation.layout().name(), true));
       writeTag(truncation.layout(), ChangeTag.TRUNCATE);
     } else if (change instanceof Change.SchemaChange schemaChange) {
       SCHEMA_CODEC.write(output.writeByte(ChangeTag.SCHEMA.getCode()), schemaChange.definition());
