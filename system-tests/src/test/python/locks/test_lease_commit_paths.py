@@ -11,7 +11,7 @@ from support.replicas import check_replicas, execute_on_server
 from support.sql import RETRYABLE_SQLSTATES, execute, execute_all, try_execute_all
 from support.waiting import wait_for_result
 
-CLUSTER_ARGUMENTS = dict(settings={"dispatcher.home_lease": "true", "postgres.large_transaction_kb": 64})
+CLUSTER_ARGUMENTS = dict(settings={"postgres.large_transaction_kb": 64})
 BEGIN_SQL = "BEGIN ISOLATION LEVEL READ COMMITTED"
 INCREMENT_SQL = "UPDATE counters SET value = value + 1 WHERE id = 1"
 READ_SQL = "SELECT value FROM counters WHERE id = 1"

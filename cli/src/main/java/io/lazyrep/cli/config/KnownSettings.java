@@ -33,13 +33,18 @@ public final class KnownSettings {
           CertifierSettings.REPLICAS_PER_SENDER,
           CertifierSettings.SEGMENT_KB,
           CertifierSettings.STREAM_MEMORY_KB,
-          DispatcherSettings.HOME_LEASE,
           PostgresSettings.WRITESETS_PER_LANE);
+
+  /** The files of earlier releases can contain these keys, which have no effect. */
+  private static final Set<String> RETIRED_KEYS = Set.of("dispatcher.deadlock_timeout_ms");
 
   private KnownSettings() {}
 
   /** Throws unless {@code key} names a setting that accepts {@code value}. */
   public static void validate(String key, String value) {
+    if (RETIRED_KEYS.contains(key)) {
+      return;
+    }
     Setting<?> setting =
         ALL.stream()
             .filter(candidate -> candidate.key().equals(key))

@@ -1,7 +1,6 @@
 package io.lazyrep.dispatcher.barrier;
 
 import io.lazyrep.core.certification.message.Barrier;
-import io.lazyrep.core.certification.message.Homing;
 import io.lazyrep.core.lease.Lease;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.InjectedFault;
@@ -63,8 +62,6 @@ public final class BarrierBatcher {
   private final MedianLatency roundTrip = new MedianLatency();
   private final Deque<Round> openRounds = new ArrayDeque<>();
   private long lastAnswerNanos;
-  private Homing homing = Homing.NONE;
-  private long homingRound;
   private Lease lease = Lease.NONE;
   private long leaseRound;
   private Runnable leaseListener = () -> {};
@@ -127,16 +124,6 @@ public final class BarrierBatcher {
     return roundTrip.getNanos();
   }
 
-  /** The home replica and its tables, as of the latest round. */
-  public Homing getHoming() {
-    return homing;
-  }
-
-  /** The time since the last answer. */
-  public long getAgeNanos() {
-    return scheduler.getNanoTime() - lastAnswerNanos;
-  }
-
   public CommitRates getRates() {
     return rates;
   }
@@ -186,10 +173,6 @@ public final class BarrierBatcher {
     roundTrip.addSample(lastAnswerNanos - sendNanos);
     versions.merge(barrier);
     rates.addBarrier(barrier, lastAnswerNanos);
-    if (roundNumber > homingRound) {
-      homingRound = roundNumber;
-      homing = barrier.homing();
-    }
     history.addSample(barrier.committedVersion(), lastAnswerNanos);
     updateLease(roundNumber, barrier.lease());
     while (!openRounds.isEmpty() && openRounds.getFirst().number <= roundNumber) {

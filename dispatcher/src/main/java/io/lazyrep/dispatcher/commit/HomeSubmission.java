@@ -97,9 +97,6 @@ public final class HomeSubmission implements Submission, Attempt.VerdictListener
   }
 
   @Override
-  public void cancel() {}
-
-  @Override
   public void abandon() {
     end();
   }

@@ -22,9 +22,6 @@ public interface Submission {
   /** Must be called periodically. */
   void check(long nowNanos);
 
-  /** Handles a CancelRequest. A submitted writeset still gets its verdict. */
-  void cancel();
-
   /** Follows the loss of the client. */
   void abandon();
 

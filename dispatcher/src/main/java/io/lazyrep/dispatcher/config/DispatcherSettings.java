@@ -60,11 +60,6 @@ public final class DispatcherSettings {
           "dispatcher.admission_timeout_ms",
           1_000,
           "How long an update is delayed by apply lag before it gets 57P03.");
-  public static final Setting<Duration> DEADLOCK_TIMEOUT =
-      Setting.ofMillis(
-          "dispatcher.deadlock_timeout_ms",
-          5_000,
-          "How long a transaction with DDL, TRUNCATE or LOCK TABLE keeps other writers of its tables from committing while it waits for an advisory lock, which one of them may hold.");
   public static final Setting<Duration> FENCE_IDLE_TIMEOUT =
       Setting.ofMillis(
           "dispatcher.fence_idle_timeout_ms",
@@ -84,16 +79,6 @@ public final class DispatcherSettings {
           true,
           "Whether the losers of a conflict queue for its row, and transactions that keep conflicting run on the home replica or commit in groups.");
 
-  /**
-   * The lease makes locks exclusive by construction. It is off until it has passed the fault tests,
-   * and then replaces the claims and fences. See journal/lease-in-the-dispatcher.md.
-   */
-  public static final Setting<Boolean> HOME_LEASE =
-      Setting.ofBoolean(
-          "dispatcher.home_lease",
-          true,
-          "Whether locks, READ COMMITTED and DDL use the home's logged lease. For tests only.");
-
   public static final Setting<Integer> RESULT_CACHE_MB =
       Setting.ofInt(
           "dispatcher.result_cache_mb",
@@ -105,7 +90,6 @@ public final class DispatcherSettings {
       List.of(
           RESULT_CACHE_MB,
           CONTENTION_CONTROL,
-          HOME_LEASE,
           EVENT_LOOPS,
           OLD_SNAPSHOT_VERSIONS,
           MAX_CONNECTIONS,
@@ -117,7 +101,6 @@ public final class DispatcherSettings {
           REPLICA_TIMEOUT,
           TARGET_LAG,
           ADMISSION_TIMEOUT,
-          DEADLOCK_TIMEOUT,
           FENCE_IDLE_TIMEOUT);
 
   private DispatcherSettings() {}

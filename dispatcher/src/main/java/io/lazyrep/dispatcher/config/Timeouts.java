@@ -9,8 +9,7 @@ public record Timeouts(
     long commitNanos,
     long replicaNanos,
     long admissionNanos,
-    Duration deadlock,
-    Duration fenceIdle) {
+    Duration briefLeaseIdle) {
   /** A large writeset gets more time, as if it were replicated at 10 MB/s. */
   private static final long COMMIT_NANOS_PER_BYTE = 100;
 
@@ -27,7 +26,6 @@ public record Timeouts(
         config.get(DispatcherSettings.COMMIT_TIMEOUT).toNanos(),
         config.get(DispatcherSettings.REPLICA_TIMEOUT).toNanos(),
         config.get(DispatcherSettings.ADMISSION_TIMEOUT).toNanos(),
-        config.get(DispatcherSettings.DEADLOCK_TIMEOUT),
         config.get(DispatcherSettings.FENCE_IDLE_TIMEOUT));
   }
 }

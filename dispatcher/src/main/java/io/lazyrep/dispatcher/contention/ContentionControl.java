@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A loser waits for the only permit of its row before it runs again, so that the losers of
  *       one row do not defeat each other once more. So does the client's own retry.
  *   <li>If the transactions with one first statement keep losing, they are contended. Autocommit
- *       updates then join a statement group, and the others claim the home replica.
+ *       updates then join a statement group, and the others lease their tables.
  * </ul>
  *
  * <p>Certification alone decides what commits, so a wrong choice costs only time.
@@ -115,7 +115,7 @@ public final class ContentionControl {
     state.isContended |= state.history != null && state.history.isContended(loop.getNanoTime());
   }
 
-  /** Makes the transaction claim the home, whatever the history of its shape. */
+  /** Makes the transaction lease its tables, whatever the history of its shape. */
   public void markContended(ContentionState state) {
     state.isContended |= isEnabled;
   }

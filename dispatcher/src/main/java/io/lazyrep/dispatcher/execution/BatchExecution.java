@@ -15,7 +15,6 @@ import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.model.ClusterErrors;
 import io.lazyrep.dispatcher.model.ResultListener;
 import io.lazyrep.dispatcher.model.Watchdog;
-import io.lazyrep.dispatcher.plan.HomeRouting;
 import io.lazyrep.dispatcher.plan.LeasePlacement;
 import io.lazyrep.dispatcher.plan.ReadCommitted;
 import io.lazyrep.dispatcher.replay.ConflictRecovery;
@@ -23,10 +22,7 @@ import io.lazyrep.dispatcher.replay.HedgedExecution;
 import io.lazyrep.dispatcher.replay.Repeatability;
 import io.lazyrep.dispatcher.replay.RetryPolicy;
 import io.lazyrep.dispatcher.routing.Attempt;
-import io.lazyrep.dispatcher.routing.HomeTracker;
-import io.lazyrep.dispatcher.routing.LeaseTracker;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
-import io.lazyrep.dispatcher.transaction.HomePlacement;
 import io.lazyrep.dispatcher.transaction.QueuedBatch;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
@@ -34,9 +30,9 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes one batch through fences, admission, the barrier, a replica and certification. The first
- * batch of a transaction runs again after an abort for as long as the client has seen no result.
- * {@link ExecutionState} lists its phases and their transitions.
+ * Takes one batch through admission, the barrier, a replica and certification. The first batch of a
+ * transaction runs again after an abort for as long as the client has seen no result. {@link
+ * ExecutionState} lists its phases and their transitions.
  *
  * <p>This class owns the lifetime of the batch: its deadlines, cancellation, suspension and end.
  * {@link Preconditions}, {@link RunDispatcher}, {@link ReplyHandler} and {@link CommitHandler} each
@@ -63,9 +59,7 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
   final ExecutionStateMachine machine;
   final Repeatability repeatability;
 
-  /** The placement of the transaction, if that uses the lease. */
-  final @Nullable LeasePlacement lease;
-
+  final LeasePlacement lease;
   final RunDispatcher runs;
   final ReplyHandler replies;
   final CommitHandler commits;
@@ -99,9 +93,9 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
                 && session.canChangeReplica()
                 && ReadCommitted.canRunOptimistically(cluster, session, batch)));
     if (transaction.findPlacement() == null) {
-      transaction.setPlacement(createPlacement());
+      transaction.setPlacement(new LeasePlacement(cluster, session, transaction));
     }
-    lease = transaction.getPlacement() instanceof LeasePlacement leased ? leased : null;
+    lease = (LeasePlacement) transaction.getPlacement();
     arrivalNanos = cluster.getNanoTime();
     previousSubmissionNumber = session.getCommits().getLastNumber();
     lastBlockerRequestNanos = arrivalNanos;
@@ -114,6 +108,7 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
             transaction,
             batch,
             finish,
+            lease,
             arrivalNanos,
             machine,
             this::tryQueue,
@@ -130,17 +125,7 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
   /** The listener can be called inside this call. */
   public void start() {
     cluster.loop().watchdog().add(this);
-    session.getLocks().stopFenceTimer();
-    if (lease != null) {
-      lease.recordBatchStart();
-    } else if (repeatability.canRetry()
-        && finish
-        && !transaction.isExplicit()
-        && batch.onlyAddsColumns()) {
-      // Its replica delays apply meanwhile, and the other replicas continue to commit.
-      preconditions.deferFences();
-      runs.avoidReplica(cluster.homes().findHome());
-    }
+    lease.recordBatchStart();
     cluster.contention().classify(transaction.contention, batch);
     if (batch.continuesCopy()) {
       runs.continueAttempt();
@@ -161,9 +146,7 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
     if (transaction.contention.cancelInQueue()) {
       return;
     }
-    if (machine.getState() instanceof Certifying certifying) {
-      certifying.certification().cancel();
-    } else if (machine.getState() instanceof Running running && !isFirstBatch) {
+    if (machine.getState() instanceof Running running && !isFirstBatch) {
       stopWaiting();
       running.attempt().cancel();
     } else if (machine.getState() instanceof CommittingLocally committing) {
@@ -172,7 +155,7 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
         stopWaiting();
         committing.findAttempt().cancel();
       }
-    } else {
+    } else if (machine.getPhase() != Phase.CERTIFYING) {
       fail(ClusterErrors.CANCELED);
     }
   }
@@ -244,21 +227,14 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
     }
   }
 
-  /**
-   * The writers of its fenced tables must not wait for a transaction that blocks it. A schema
-   * change without a fence must not either: those on its replica wait behind its lock request.
-   */
+  /** The writers of its busy tables must not wait for a transaction that blocks it. */
   private void limitLockWait(long nowNanos) {
-    if (nowNanos - arrivalNanos < cluster.timeouts().fenceIdle().toNanos()
+    if (nowNanos - arrivalNanos < cluster.timeouts().briefLeaseIdle().toNanos()
         || nowNanos - lastBlockerRequestNanos < BLOCKER_REQUEST_INTERVAL_NANOS) {
       return;
     }
     lastBlockerRequestNanos = nowNanos;
-    if (lease != null
-        ? !lease.delaysWriters()
-        : !session.getLocks().hasFences()
-            && !preconditions.hasDeferredFences()
-            && !batch.dropsOrAltersObject()) {
+    if (!lease.delaysWriters()) {
       return;
     }
     ExecutionState state = machine.getState();
@@ -297,12 +273,6 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
             .getGroups()
             .tryJoin(
                 new QueuedBatch(session, transaction, batch, finish, listener, resume, this::end));
-  }
-
-  private HomePlacement createPlacement() {
-    return cluster.homes() instanceof LeaseTracker leases
-        ? new LeasePlacement(cluster, leases, session, transaction)
-        : new HomeRouting(cluster, (HomeTracker) cluster.homes(), session, transaction);
   }
 
   private void startSpeculation() {
@@ -344,7 +314,6 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
   @Override
   public void suspend() {
     transaction.getPlacement().recordDiscardedRun();
-    preconditions.restoreFences();
     discardWork(machine.getState());
     repeatability.recordDiscardedRun();
     machine.transitionTo(Phase.SUSPENDED);
@@ -383,7 +352,7 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
    */
   @Override
   public void fail(SqlError error) {
-    if (!awaitsOwnFence()) {
+    if (!awaitsTableNames()) {
       transaction.abort(error);
     }
     ExecutionState state = machine.getState();
@@ -401,9 +370,9 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
   }
 
   /** Clients retry {@code LOCK TABLE NOWAIT}, or DDL with a lock timeout, inside a savepoint. */
-  private boolean awaitsOwnFence() {
-    return machine.getPhase() == Phase.AWAITING_FENCE
-        && !batch.getFences().tables().isEmpty()
+  private boolean awaitsTableNames() {
+    return machine.getPhase() == Phase.AWAITING_TABLE_NAMES
+        && !batch.getTableLocks().tables().isEmpty()
         && !runs.hasRouted();
   }
 
@@ -437,13 +406,10 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
     transaction.contention.stopWaiting();
     commits.releaseWritesetMemory();
     machine.transitionTo(Phase.ENDED);
-    if (lease != null) {
-      lease.recordBatchEnd(finish);
-    }
+    lease.recordBatchEnd(finish);
     if (recovery != null) {
       recovery.recordHiddenConflicts();
     }
     cluster.loop().watchdog().remove(this);
-    session.getLocks().startFenceTimer();
   }
 }

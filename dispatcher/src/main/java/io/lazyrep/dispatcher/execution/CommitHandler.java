@@ -16,11 +16,8 @@ import io.lazyrep.dispatcher.execution.ExecutionState.CommittingLocally;
 import io.lazyrep.dispatcher.execution.ExecutionState.Finished;
 import io.lazyrep.dispatcher.model.ClusterErrors;
 import io.lazyrep.dispatcher.model.ResultListener;
-import io.lazyrep.dispatcher.plan.HomeRouting;
 import io.lazyrep.dispatcher.replay.Repeatability;
-import io.lazyrep.dispatcher.replay.RetryPolicy;
 import io.lazyrep.dispatcher.routing.Attempt;
-import io.lazyrep.dispatcher.routing.LeaseTracker;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
@@ -28,8 +25,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the finished transaction of one batch through certification and its local commit. */
-final class CommitHandler
-    implements Certification.Listener, HomeSubmission.Listener, LocalCommit.Listener {
+final class CommitHandler implements HomeSubmission.Listener, LocalCommit.Listener {
 
   private final BatchExecution execution;
   private final ClusterAccess cluster;
@@ -38,7 +34,6 @@ final class CommitHandler
   private final ResultListener listener;
   private final Preconditions preconditions;
   private final HeldOutput output;
-  private final RetryPolicy retryPolicy;
   private final Repeatability repeatability;
   private final ExecutionStateMachine machine;
   private Cancellable writesetMemory = () -> {};
@@ -51,7 +46,6 @@ final class CommitHandler
     listener = execution.listener;
     preconditions = execution.preconditions;
     output = execution.output;
-    retryPolicy = execution.retryPolicy;
     repeatability = execution.repeatability;
     machine = execution.machine;
   }
@@ -65,8 +59,7 @@ final class CommitHandler
       return;
     }
     writesetMemory = source.takeOfferedMemory();
-    if (execution.lease != null
-        && source.isReadCommitted()
+    if (source.isReadCommitted()
         && !source.isUnderLease()
         && finished.writeset() != null
         && !finished.writeset().tables().isEmpty()) {
@@ -89,40 +82,16 @@ final class CommitHandler
     preconditions.awaitAdmission(
         () -> {
           Submission certification =
-              source.isUnderLease()
-                      && finished.writeset() != null
-                      && cluster.homes() instanceof LeaseTracker leases
-                  ? new HomeSubmission(cluster, leases, session, source, revealedId, finished, this)
-                  : new Certification(
-                      cluster,
-                      session,
-                      source,
-                      revealedId,
-                      finished,
-                      yieldsToHome(source, finished),
-                      retryPolicy,
-                      this);
+              source.isUnderLease() && finished.writeset() != null
+                  ? new HomeSubmission(
+                      cluster, cluster.leases(), session, source, revealedId, finished, this)
+                  : new Certification(cluster, session, source, revealedId, finished, this);
           machine.transitionTo(new Certifying(state, certification));
           certification.submit();
         });
   }
 
-  /** Whether the writeset ran away from home, and its transaction may be able to run there. */
-  private boolean yieldsToHome(Attempt source, Outcome.Finished finished) {
-    return transaction.getPlacement() instanceof HomeRouting claims
-        && cluster.homes().isEnabled()
-        && (!source.isAtHome() || claims.isAwayFromHome(source))
-        && session.canChangeReplica()
-        && !finished.awaitsVerdict()
-        && transaction.getRevealedId() == null
-        && finished.writeset() != null
-        && !finished.writeset().changesSchema()
-        && !session.getLocks().hasFences()
-        && transaction.history.isRepeatable();
-  }
-
-  @Override
-  public boolean tryMoveHome(long requiredVersion) {
+  private boolean tryMoveHome(long requiredVersion) {
     if (!repeatability.canMove()) {
       return false;
     }
@@ -220,11 +189,6 @@ final class CommitHandler
         || abort.cause() == Verdict.Cause.REFUSED
         || abort.cause() == Verdict.Cause.TOO_LARGE) {
       execution.fail(error);
-    } else if (abort.cause() == Verdict.Cause.FENCED
-        && repeatability.canRetry()
-        && transaction.getRevealedId() == null) {
-      preconditions.renewStartDeadline();
-      execution.retry(retryPolicy.recordWait());
     } else if (!execution.getRecovery().tryAfterVerdict(abort, getFinished().writeset())) {
       execution.fail(error);
     }

@@ -5,7 +5,6 @@ import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
-import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.model.Watchdog;
@@ -49,7 +48,7 @@ public final class DetachedRun implements Attempt.Listener, Watchdog.Watched, Ca
             true,
             false,
             TransactionStart.Mode.NORMAL);
-    attempt.run(start, 0, List.of(operation), true, ReplicaRequest.LockUse.NONE, null, this);
+    attempt.run(start, 0, List.of(operation), true, null, this);
   }
 
   @Override

@@ -16,10 +16,12 @@ sealed interface ExecutionState {
   enum Phase {
     CREATED(null),
     AWAITING_ADMISSION(Stage.ADMISSION),
-    AWAITING_FENCE(Stage.QUEUE),
+    AWAITING_TABLE_NAMES(Stage.QUEUE),
     QUEUED(Stage.QUEUE),
     AWAITING_BARRIER(Stage.BARRIER),
-    /** It waits for the analyses that tell its tables, or for their claim. */
+    /**
+     * It waits for the analyses that tell its tables, for a home, or for the end of a brief lease.
+     */
     AWAITING_HOME(Stage.QUEUE),
     SPECULATING(Stage.BARRIER),
     VALIDATING(Stage.REPLICA),
@@ -47,7 +49,7 @@ sealed interface ExecutionState {
       return switch (this) {
         case CREATED -> false;
         case AWAITING_ADMISSION -> previous == CREATED;
-        case AWAITING_FENCE, QUEUED -> previous.isPreparing();
+        case AWAITING_TABLE_NAMES, QUEUED -> previous.isPreparing();
         case AWAITING_BARRIER ->
             previous.isPreparing()
                 || previous == QUEUED
@@ -85,7 +87,7 @@ sealed interface ExecutionState {
     private boolean isPreparing() {
       return this == CREATED
           || this == AWAITING_ADMISSION
-          || this == AWAITING_FENCE
+          || this == AWAITING_TABLE_NAMES
           || this == SUSPENDED;
     }
 

@@ -162,8 +162,6 @@ final class LockCallHandler implements Cancellable {
       reportLockTimeout(attempt, call);
       return;
     }
-    // No deadlock search sees a commit that waits for a fence of this session.
-    locks.startFenceTimer(cluster.timeouts().deadlock());
     TimeoutSettings tracked = session.getTimeoutSettings();
     // The backend reads statement_timeout once, when the statement starts. If a function of an
     // earlier statement can have changed it, only the backend knows when its timer expires.
@@ -201,7 +199,6 @@ final class LockCallHandler implements Cancellable {
             SessionLocks.Scope.TRANSACTION,
             limit,
             version -> {
-              locks.stopFenceTimer();
               if (!call.transactionLevel()) {
                 reservedSessionLocks.add(lock);
               }
@@ -209,7 +206,6 @@ final class LockCallHandler implements Cancellable {
               caller.restart();
             },
             error -> {
-              locks.stopFenceTimer();
               if (error.sqlState().equals(WaitLimit.LOCK_NOT_AVAILABLE) && expiredLock == null) {
                 expiredLock = lock;
                 caller.restart();
@@ -222,7 +218,6 @@ final class LockCallHandler implements Cancellable {
   /** The backend raises the error, so that a routine can catch it. */
   private void reportLockTimeout(Attempt attempt, LockCall.Acquire call) {
     expiredLock = null;
-    locks.stopFenceTimer();
     repeatability.recordIrreversibleCall();
     answerCall(attempt, call, false);
   }
@@ -242,7 +237,6 @@ final class LockCallHandler implements Cancellable {
           if (!call.transactionLevel() && reservedSessionLocks.remove(lock)) {
             locks.removeTransactionScope(lock);
           }
-          locks.stopFenceTimer();
           results.add(new TransactionHistory.LockResult(call, true));
           onGranted(attempt, call, version, wasHeld);
         },

@@ -1,7 +1,6 @@
 package io.lazyrep.dispatcher.execution;
 
 import io.lazyrep.core.SqlError;
-import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.execution.TableReference;
@@ -10,19 +9,16 @@ import io.lazyrep.core.execution.TreeMember;
 import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.execution.ExecutionState.Phase;
-import io.lazyrep.dispatcher.freshness.RetryFences;
+import io.lazyrep.dispatcher.freshness.RetryLeases;
 import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.model.ClusterErrors;
-import io.lazyrep.dispatcher.model.LockMode;
 import io.lazyrep.dispatcher.model.SessionGuard;
 import io.lazyrep.dispatcher.model.WaitLimit;
-import io.lazyrep.dispatcher.plan.HomeRouting;
 import io.lazyrep.dispatcher.plan.LeasePlacement;
 import io.lazyrep.dispatcher.replay.BatchWaits;
 import io.lazyrep.dispatcher.replay.TransactionReplay;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
-import io.lazyrep.dispatcher.statement.FenceRequest;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
@@ -31,12 +27,8 @@ import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import io.lazyrep.sql.StatementKind;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -44,8 +36,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a batch waits for before it is sent: admission, its fences and, if it can get a new
- * snapshot, the barrier. One wait is pending at a time.
+ * What a batch waits for before it is sent: admission, the names of the tables that it locks and,
+ * if it can get a new snapshot, the barrier. One wait is pending at a time.
  */
 final class Preconditions implements BatchWaits {
   private static final int APPLY_TIME_FACTOR = 4;
@@ -62,21 +54,10 @@ final class Preconditions implements BatchWaits {
   private final @Nullable Runnable barrierSendCallback;
   private final Runnable readyCallback;
   private final Consumer<SqlError> errorCallback;
-  private final @Nullable LeasePlacement lease;
+  private final LeasePlacement lease;
   private final Batch batch;
   private final boolean finish;
   private List<TableReference> unresolvedTables;
-
-  /** The tables to fence, named {@code schema.name}. */
-  private Set<String> fences = Set.of();
-
-  private List<LockMode> treeLocks = List.of();
-
-  /** Whether the batch is an autocommit {@code COPY FROM}, whose table it resolves. */
-  private final boolean isCopy;
-
-  /** The roots of the trees for which {@link #acquireCopyLock} is still due, in lock order. */
-  private List<String> copyRootNames = List.of();
 
   /** Those that the open attempt had before the batch, which a function can have changed. */
   private Map<String, String> attemptSettings = Map.of();
@@ -84,8 +65,7 @@ final class Preconditions implements BatchWaits {
   /** The open attempt on the replica of the last {@link #selectResolver}, or 0. */
   private long resolverAttemptId;
 
-  private boolean hasDeferredFences;
-  private Map<String, Long> fencedVersions = Map.of();
+  private Map<String, Long> lockedTableVersions = Map.of();
   private long minimumVersion;
   private long startDeadlineNanos;
   private @Nullable Cancellable pending;
@@ -108,6 +88,7 @@ final class Preconditions implements BatchWaits {
       Transaction transaction,
       Batch batch,
       boolean finish,
+      LeasePlacement lease,
       long arrivalNanos,
       ExecutionStateMachine machine,
       BooleanSupplier queueHook,
@@ -119,31 +100,16 @@ final class Preconditions implements BatchWaits {
     this.transaction = transaction;
     this.batch = batch;
     this.finish = finish;
-    lease = transaction.getPlacement() instanceof LeasePlacement leased ? leased : null;
-    boolean locksTablesAtHome = HomeRouting.locksTablesAtHome(cluster, session, transaction, batch);
+    this.lease = lease;
     unresolvedTables =
-        transaction.fenceReferences.addBatch(
-            batch.getStatements(), !locksTablesAtHome && !batch.getFences().tables().isEmpty());
-    ParsedStatement statement = batch.findOnlyExecution();
-    List<TableReference> copyTargets =
-        statement == null || lease != null || transaction.hasStarted() || transaction.isExplicit()
-            ? List.of()
-            : FenceRequest.listCopyTargets(statement);
-    isCopy = !copyTargets.isEmpty();
-    if (isCopy) {
-      unresolvedTables = copyTargets;
-    }
-    if (lease == null
-        && transaction.hasStarted()
-        && TransactionReplay.isApplicable(transaction, batch)) {
-      // An idle transaction has lost its fences, which a replay needs again.
-      fences = transaction.history.listFencedTables();
-    } else if (!transaction.hasStarted()
+        transaction.tableLockReferences.addBatch(
+            batch.getStatements(), !batch.getTableLocks().tables().isEmpty());
+    if (!transaction.hasStarted()
         && !finish
         && !transaction.isReadCommitted(session)
         && !transaction.isReadOnly(session)) {
-      for (RetryFences retryFences : session.listRetryFences(batch)) {
-        addFences(retryFences.takeTables(batch.hashShapes(), cluster.getNanoTime()));
+      for (RetryLeases retryLeases : session.listRetryLeases(batch)) {
+        addLeasedTables(retryLeases.takeTables(batch.hashShapes(), cluster.getNanoTime()));
       }
     }
     this.arrivalNanos = arrivalNanos;
@@ -173,30 +139,19 @@ final class Preconditions implements BatchWaits {
     }
   }
 
-  /** Takes the missing fences, awaits the barrier if one is needed, and reports readiness. */
+  /**
+   * Resolves the names of its tables, awaits the barrier if one is needed, and reports readiness.
+   */
   void await() {
-    Optional<String> table =
-        hasDeferredFences || fences.isEmpty()
-            ? Optional.empty()
-            : session.getLocks().findMissingFence(fences);
-    Optional<LockMode> treeLock =
-        table.isEmpty() ? Optional.empty() : session.getLocks().findMissingTreeLock(treeLocks);
-    if (!hasDeferredFences && !unresolvedTables.isEmpty()) {
-      machine.transitionTo(Phase.AWAITING_FENCE);
+    if (!unresolvedTables.isEmpty()) {
+      machine.transitionTo(Phase.AWAITING_TABLE_NAMES);
       setTimedWait(
           cluster.barriers().await(guard.wrapCallback(this::resolveTables)),
           cluster.timeouts().startNanos(),
           ClusterErrors.NO_QUORUM);
-    } else if (!copyRootNames.isEmpty()) {
-      acquireCopyLock(copyRootNames.get(0));
-    } else if (treeLock.isPresent()) {
-      acquireTreeLock(treeLock.get(), this::await);
-    } else if (table.isPresent()) {
-      acquireFence(table.get());
     } else if (transaction.hasStarted()
         && !TransactionReplay.isApplicable(transaction, batch)
-        && !needsStatementBarrier()
-        && !mayReleaseLocks()) {
+        && !needsStatementBarrier()) {
       proceed(readyCallback);
     } else if (transaction.hasStarted() || !queueHook.getAsBoolean()) {
       awaitBarrier();
@@ -225,7 +180,7 @@ final class Preconditions implements BatchWaits {
   public void resumeAfterLoss() {
     renewStartDeadline();
     raiseMinimumVersion(transaction.contention.getPermitVersion());
-    if (fences.isEmpty() && unresolvedTables.isEmpty()) {
+    if (unresolvedTables.isEmpty()) {
       proceed(readyCallback);
     } else {
       await();
@@ -304,22 +259,13 @@ final class Preconditions implements BatchWaits {
     if (!transaction.runsAtReadCommitted()) {
       return false;
     }
-    if (lease != null && lease.needsHome()) {
+    if (lease.needsHome()) {
       return lease.needsBarrier();
     }
     return finish
         || batch.getStatementCount() == 0
         || batch.resumesPortal()
         || !batch.getStatements().stream().allMatch(ParsedStatement::touchesNoTable);
-  }
-
-  /**
-   * Whether it needs a barrier for the reason in {@code HolderRollback}. Any error releases locks,
-   * but a commit with a preview cannot fail in the engine.
-   */
-  private boolean mayReleaseLocks() {
-    Attempt holder = lease == null ? transaction.findLockHolder() : null;
-    return holder != null && !(finish && batch.isEmpty() && holder.hasPreview());
   }
 
   void awaitBarrier() {
@@ -333,8 +279,7 @@ final class Preconditions implements BatchWaits {
 
   private void onBarrier() {
     hasBarrier = true;
-    if ((!hasDeferredFences && !batch.getFences().tables().isEmpty())
-        || !fencedVersions.isEmpty()) {
+    if (!batch.getTableLocks().tables().isEmpty()) {
       // DDL must see the latest rows of its tables, and can lock more of them than it names.
       raiseMinimumVersion(cluster.versions().getCommittedVersion());
     }
@@ -342,8 +287,8 @@ final class Preconditions implements BatchWaits {
   }
 
   @Override
-  public Map<String, Long> getFencedVersions() {
-    return fencedVersions;
+  public Map<String, Long> getLockedTableVersions() {
+    return lockedTableVersions;
   }
 
   @Override
@@ -355,27 +300,9 @@ final class Preconditions implements BatchWaits {
     }
   }
 
-  /** Lets the batch try without its fences, until {@link #restoreFences}. */
-  void deferFences() {
-    hasDeferredFences = true;
-  }
-
-  boolean hasDeferredFences() {
-    return hasDeferredFences;
-  }
-
-  void restoreFences() {
-    hasDeferredFences = false;
-  }
-
   @Override
-  public void addFences(List<String> tables) {
-    if (lease != null) {
-      lease.addLeasedTables(TableSet.copyOf(tables));
-      return;
-    }
-    fences = new HashSet<>(fences);
-    fences.addAll(tables);
+  public void addLeasedTables(List<String> tables) {
+    lease.addLeasedTables(TableSet.copyOf(tables));
   }
 
   @Override
@@ -441,7 +368,7 @@ final class Preconditions implements BatchWaits {
     timeoutError = null;
   }
 
-  /** A replica that cannot start the batch does not reply, so no fence is held in vain. */
+  /** A replica that cannot start the batch does not reply, so no table is leased in vain. */
   private void resolveTables() {
     long version = cluster.versions().getCommittedVersion();
     renewStartDeadline();
@@ -494,36 +421,16 @@ final class Preconditions implements BatchWaits {
 
   private void onTablesResolved(ReplicaResponse.TablesResolved reply) {
     unresolvedTables = List.of();
-    if (lease != null) {
-      // Analyses and writesets name a partition by its root.
-      addFences(
-          batch.addReadLocks(
-              Stream.concat(
-                      reply.tables().stream(),
-                      reply.treeMembers().stream().map(TreeMember::rootName))
-                  .toList()));
-      fencedVersions =
-          reply.tables().stream()
-              .distinct()
-              .collect(Collectors.toMap(table -> table, cluster.versions()::getTableVersion));
-    } else if (!isCopy) {
-      batch.fencedTables = batch.addReadLocks(reply.tables());
-      // The readers that the lock waits for must be able to commit. The next batch fences the rest.
-      boolean defersReadLocks =
-          !finish
-              && !transaction.runsAtReadCommitted()
-              && !batch.takesSnapshot()
-              && transaction.history.isBeforeSnapshot();
-      addFences(defersReadLocks ? reply.tables() : batch.fencedTables);
-      treeLocks = batch.listTreeLocks(reply.treeMembers());
-    }
-    copyRootNames =
-        reply.treeMembers().stream()
-            .map(TreeMember::rootName)
-            .filter(this::needsCopyLock)
+    // Analyses and writesets name a partition by its root.
+    addLeasedTables(
+        batch.addReadLocks(
+            Stream.concat(
+                    reply.tables().stream(), reply.treeMembers().stream().map(TreeMember::rootName))
+                .toList()));
+    lockedTableVersions =
+        reply.tables().stream()
             .distinct()
-            .sorted()
-            .toList();
+            .collect(Collectors.toMap(table -> table, cluster.versions()::getTableVersion));
     if (batch.getStatements().stream()
         .noneMatch(statement -> statement.kind() == StatementKind.SET)) {
       attemptSettings = reply.settings();
@@ -539,72 +446,6 @@ final class Preconditions implements BatchWaits {
         attemptSettings.getOrDefault(
             TrackedSetting.STATEMENT_TIMEOUT.getKey(), tracked.statement()),
         tracked.transaction());
-  }
-
-  private @Nullable WaitLimit createFenceLimit() {
-    return batch.getFences().waits()
-        ? LockLimits.create(session, getTimeoutSettings(), arrivalNanos)
-        : WaitLimit.ofNoWait(arrivalNanos);
-  }
-
-  /** A started transaction can hold a row lock that a {@code COPY} waits for, so it needs none. */
-  private boolean needsCopyLock(String rootName) {
-    return isCopy
-        || (!transaction.hasStarted()
-            && batch.getFences().purpose() != FenceRequest.Purpose.ATTACH_PARTITION
-            && batch.getFences().purpose() != FenceRequest.Purpose.MAINTENANCE_OPTIONS
-            && treeLocks.contains(new LockMode(new LockName.TableTree(rootName), false)));
-  }
-
-  /**
-   * Makes DDL on a tree wait for the {@code COPY} statements that it would abort, which share this
-   * lock. Locks have no queue, so the DDL first stops further ones with the admission lock.
-   */
-  private void acquireCopyLock(String rootName) {
-    int fenceCount = session.getLocks().getFenceCount();
-    copyRootNames = copyRootNames.subList(1, copyRootNames.size());
-    LockMode copyLock = new LockMode(new LockName.TableTree("copy into " + rootName), isCopy);
-    acquireTreeLock(
-        new LockMode(new LockName.TableTree("admission to " + rootName), isCopy),
-        () -> {
-          if (isCopy) {
-            session.getLocks().releaseFencesAfter(fenceCount, () -> {});
-          }
-          acquireTreeLock(copyLock, this::await);
-        });
-  }
-
-  private void acquireTreeLock(LockMode lock, Runnable next) {
-    machine.transitionTo(Phase.AWAITING_FENCE);
-    pending =
-        session
-            .getLocks()
-            .acquireFence(
-                lock,
-                createFenceLimit(),
-                version -> {
-                  renewStartDeadline();
-                  next.run();
-                },
-                errorCallback);
-  }
-
-  private void acquireFence(String table) {
-    machine.transitionTo(Phase.AWAITING_FENCE);
-    pending =
-        session
-            .getLocks()
-            .acquireFence(
-                table,
-                createFenceLimit(),
-                version -> {
-                  fencedVersions = fencedVersions.isEmpty() ? new HashMap<>() : fencedVersions;
-                  fencedVersions.put(table, version);
-                  raiseMinimumVersion(version);
-                  renewStartDeadline();
-                  await();
-                },
-                errorCallback);
   }
 
   private void setTimedWait(Cancellable wait, long durationNanos, SqlError error) {

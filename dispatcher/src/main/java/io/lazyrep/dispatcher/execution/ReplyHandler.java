@@ -10,7 +10,6 @@ import io.lazyrep.dispatcher.execution.ExecutionState.Phase;
 import io.lazyrep.dispatcher.execution.ExecutionState.Running;
 import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.model.ClusterErrors;
-import io.lazyrep.dispatcher.model.ResultEffects;
 import io.lazyrep.dispatcher.model.ResultListener;
 import io.lazyrep.dispatcher.plan.CacheableRead;
 import io.lazyrep.dispatcher.replay.Repeatability;
@@ -21,7 +20,6 @@ import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,7 +104,6 @@ final class ReplyHandler implements Attempt.Listener {
     } else if (outcome instanceof Outcome.LeaseRefused refused) {
       onLeaseRefused(source, refused.reason());
     } else if (outcome instanceof Outcome.Open open
-        && execution.lease != null
         && execution.lease.hasLockedAway(source, open)) {
       execution.commits.moveHome(0, ClusterErrors.createFailedMoveHome(""));
     } else if (outcome instanceof Outcome.SessionLost lost) {
@@ -129,8 +126,8 @@ final class ReplyHandler implements Attempt.Listener {
         && !transaction.history.hasCapacity(batch, messages)
         && transaction.getFreshness().recordUnrepeatableStep()) {
       execution.runs.repeatAtBarrier();
-    } else if (transaction.contention.isUngroupable(result, source.getReplica().getSchemaVersion())
-        || (transaction.isDetachedRead() && ResultEffects.hasEffects(result))) {
+    } else if (transaction.contention.isUngroupable(
+        result, source.getReplica().getSchemaVersion())) {
       session.discardAttempt(source);
       execution.fail(ClusterErrors.SCHEMA_CHANGED);
     } else if (outcome instanceof Outcome.Finished) {
@@ -146,9 +143,6 @@ final class ReplyHandler implements Attempt.Listener {
       if (outcome instanceof Outcome.Open) {
         transaction.history.addBatch(
             batch, messages, lockCalls == null ? List.of() : lockCalls.getResults(source));
-        if (session.supportsReadCommitted() && (batch.locksRows() || batch.onlyFencesForLocks())) {
-          transaction.markExplicitLock();
-        }
         transaction.recordBatchSuccess(batch, cluster.getNanoTime());
       } else {
         transaction.history.discard();
@@ -202,7 +196,7 @@ final class ReplyHandler implements Attempt.Listener {
   }
 
   void onLeaseRefused(Attempt source, Outcome.LeaseRefused.Reason reason) {
-    Objects.requireNonNull(execution.lease).recordRefusal(source, reason);
+    execution.lease.recordRefusal(source, reason);
     if (reason != Outcome.LeaseRefused.Reason.OUTDATED_ANALYSIS) {
       execution.commits.moveHome(
           0,
@@ -221,7 +215,7 @@ final class ReplyHandler implements Attempt.Listener {
   }
 
   void onReplicaAbort(Attempt source, SqlError error) {
-    if (execution.lease != null && source.isUnderLease() && source.isReadCommitted()) {
+    if (source.isUnderLease() && source.isReadCommitted()) {
       execution.lease.recordAbort(source, error);
     }
     execution.runs.avoidReplica(source.getReplica());

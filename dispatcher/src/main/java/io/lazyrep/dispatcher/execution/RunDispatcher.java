@@ -2,8 +2,6 @@ package io.lazyrep.dispatcher.execution;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
-import io.lazyrep.core.certification.message.Homing;
-import io.lazyrep.core.execution.ReplicaRequest.LockUse;
 import io.lazyrep.core.lease.HomeRequest;
 import io.lazyrep.dispatcher.execution.ExecutionState.Phase;
 import io.lazyrep.dispatcher.execution.ExecutionState.Replaying;
@@ -27,7 +25,6 @@ import io.lazyrep.dispatcher.transaction.HomePlacement;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +74,12 @@ final class RunDispatcher {
   /** Continues once the preconditions hold, and sends the batch home if it must run there. */
   void route() {
     hasRouted = true;
+    ReplicaConnection pinned = session.getPinnedReplica();
+    if (isFirstBatch && pinned != null && !pinned.isServing()) {
+      execution.loseSession(
+          pinned.getId() + ", which holds its temporary tables or cursors, has failed");
+      return;
+    }
     HomePlacement placement = transaction.getPlacement();
     long nowNanos = cluster.getNanoTime();
     HomePlacement.Requirement requirement;
@@ -162,26 +165,13 @@ final class RunDispatcher {
     if (!repeatability.hasRunAgain()) {
       cluster.metrics().recordStartDelay(cluster.getNanoTime() - arrivalNanos);
     }
-    ReplicaConnection pinned = session.getPinnedReplica();
-    if (pinned != null && !pinned.isServing()) {
-      execution.loseSession(
-          pinned.getId() + ", which holds its temporary tables or cursors, has failed");
-      return;
-    }
     if (transaction.getPlacement().needsHome()) {
       // It can wait for LOCK TABLE there, and snapshot isolation takes its snapshot before that.
       transaction.leaveOptimisticLevel(session);
     }
     Freshness freshness = session.createFreshness(finish || transaction.runsAtReadCommitted());
     recordStatements();
-    if (transaction.isDetachedRead()) {
-      List<String> tables =
-          session.getAnalyses().hasKnownTables(batch)
-              ? session.getAnalyses().findKnownTables(batch)
-              : List.of(Homing.ALL_TABLES);
-      long version = cluster.versions().getCommittedVersion();
-      tables.forEach(table -> transaction.getDetachedReadVersions().putIfAbsent(table, version));
-    } else if (!finish && transaction.runsAtReadCommitted()) {
+    if (!finish && transaction.runsAtReadCommitted()) {
       // DDL in a later batch conflicts with the schema changes that the first batch has not seen.
       preconditions.raiseMinimumVersion(cluster.versions().getSchemaVersion());
     }
@@ -310,16 +300,12 @@ final class RunDispatcher {
       return;
     }
     if (batch.continuesCopy()) {
-      // The statement has started, so no barrier, claim or move applies.
+      // The statement has started, so no barrier or move applies.
       machine.transitionTo(new Running(open));
-      LockUse lockUse = new LockUse(0, transaction.mayWaitForLocks(true));
       HomeRequest home =
           transaction.getPlacement().prepareRun(open.getReplica(), open.isUnderLease());
-      open.run(null, 0, batch.getOperations(), finish, lockUse, home, execution.replies);
+      open.run(null, 0, batch.getOperations(), finish, home, execution.replies);
       return;
-    }
-    if (execution.lease == null && transaction.getPlacement().isAtHome()) {
-      open.enterHome();
     }
     recordStatements();
     if (open.isReadCommitted()) {
@@ -357,19 +343,12 @@ final class RunDispatcher {
   }
 
   private void sendLaterRun(Attempt open, long requiredVersion) {
-    LockUse lockUse =
-        new LockUse(
-            execution.lease != null || transaction.findLockHolder() == null
-                ? 0
-                : cluster.versions().getCommittedVersion(),
-            preconditions.needsStatementBarrier() && transaction.mayWaitForLocks(finish));
     machine.transitionTo(new Running(open));
-    if (execution.lease != null && execution.lease.needsConfirmation(open, finish)) {
+    if (execution.lease.needsConfirmation(open, finish)) {
       preconditions.confirmBeforeReplies(open);
     }
     HomeRequest home = transaction.getPlacement().prepareRun(open.getReplica(), false);
-    open.run(
-        null, requiredVersion, batch.getOperations(), finish, lockUse, home, execution.replies);
+    open.run(null, requiredVersion, batch.getOperations(), finish, home, execution.replies);
   }
 
   void retryAtHome() {

@@ -83,9 +83,8 @@ final class Speculation implements Attempt.Listener {
         || transaction.contention.isContended()
         || transaction.runsAtReadCommitted()
         || batch.locksRows()
-        || session.getLocks().hasFences()
         || transaction.contention.getMode() != TransactionStart.Mode.NORMAL
-        || !batch.getFences().tables().isEmpty()) {
+        || !batch.getTableLocks().tables().isEmpty()) {
       return null;
     }
     Freshness freshness = session.createFreshness(finish);
@@ -94,7 +93,7 @@ final class Speculation implements Attempt.Listener {
     if (profile == null || analysis == null || !analysis.isDiscardable()) {
       return null;
     }
-    if (!cluster.homes().getHomeId().isEmpty() && session.canChangeReplica()) {
+    if (!cluster.leases().getHomeId().isEmpty() && session.canChangeReplica()) {
       HomePlacement placement = transaction.getPlacement();
       if (placement.plan(batch, finish, new HomePlacement.Options(false, false, true, false))
               != HomePlacement.Requirement.NONE

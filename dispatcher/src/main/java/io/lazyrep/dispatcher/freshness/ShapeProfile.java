@@ -23,7 +23,7 @@ public final class ShapeProfile {
   private long usualLatencyNanos;
 
   private @Nullable HomeProfile homeProfile;
-  private final RetryFences retryFences = new RetryFences();
+  private final RetryLeases retryLeases = new RetryLeases();
 
   private @Nullable TransactionProfile transactionProfile;
   boolean isAnalysisPending;
@@ -82,7 +82,7 @@ public final class ShapeProfile {
   }
 
   /** For the transactions that start with this statement. */
-  public RetryFences getRetryFences() {
-    return retryFences;
+  public RetryLeases getRetryLeases() {
+    return retryLeases;
   }
 }

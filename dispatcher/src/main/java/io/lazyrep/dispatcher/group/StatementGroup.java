@@ -283,7 +283,7 @@ public final class StatementGroup implements ResultListener {
     return parts;
   }
 
-  /** Runs {@code next} once the fences that a starved group has taken are free. */
+  /** Runs {@code next} once the advisory locks of its statements are free. */
   private void endSession(Runnable next) {
     execution = null;
     timer.cancel();

@@ -10,12 +10,10 @@ import io.lazyrep.dispatcher.model.LockMode;
 import io.lazyrep.dispatcher.model.LoopContext;
 import io.lazyrep.dispatcher.model.WaitLimit;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -25,8 +23,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The advisory locks and fences of one session. The certifier knows only whether the session holds
- * a lock, so counts and lifetimes are kept here. One acquisition is pending at a time.
+ * The advisory locks of one session. The certifier knows only whether the session holds a lock, so
+ * counts and lifetimes are kept here. One acquisition is pending at a time.
  */
 public final class SessionLocks {
   /** How long a lock is held. */
@@ -46,9 +44,7 @@ public final class SessionLocks {
   private final Executor guard;
   private final Map<LockMode, Integer> sessionCounts = new HashMap<>();
   private final Set<LockMode> transactionLocks = new LinkedHashSet<>();
-  private final Set<LockMode> fences = new LinkedHashSet<>();
   private final LockMonitor monitor;
-  private @Nullable Cancellable fenceTimer;
   private @Nullable LockWait lastWait;
 
   /** Whether a commit since the last grant has confirmed the transaction's locks. */
@@ -88,7 +84,7 @@ public final class SessionLocks {
   public List<SessionActivity.Lock> listLocks() {
     LockMode awaited = lastWait == null ? null : lastWait.findAwaitedLock();
     return Stream.concat(
-            Stream.of(sessionCounts.keySet(), transactionLocks, fences).flatMap(Set::stream),
+            Stream.of(sessionCounts.keySet(), transactionLocks).flatMap(Set::stream),
             Stream.ofNullable(awaited))
         .distinct()
         .map(lock -> new SessionActivity.Lock(lock.name(), lock.shared(), isHeld(lock)))
@@ -99,18 +95,12 @@ public final class SessionLocks {
     return !sessionCounts.isEmpty();
   }
 
-  /** Whether it stops the writers of a table, which the locks of a tree do not. */
-  public boolean hasFences() {
-    return !fences.isEmpty()
-        && fences.stream().anyMatch(fence -> fence.name() instanceof LockName.QualifiedFence);
-  }
-
   public boolean hasAnyLock() {
     return hasSessionLocks() || hasTransactionLocks();
   }
 
   public boolean hasTransactionLocks() {
-    return !transactionLocks.isEmpty() || !fences.isEmpty();
+    return !transactionLocks.isEmpty();
   }
 
   /** The argument of {@link #releaseTransactionLocks} that keeps the present locks. */
@@ -139,48 +129,6 @@ public final class SessionLocks {
           } else {
             transactionLocks.add(lock);
           }
-          grantCallback.accept(version);
-        },
-        errorCallback);
-  }
-
-  /** Returns the first of {@code tables} in lock order that is not fenced yet. */
-  public Optional<String> findMissingFence(Set<String> tables) {
-    return tables.stream()
-        .filter(table -> !fences.contains(toFence(table)))
-        .min(Comparator.naturalOrder());
-  }
-
-  /**
-   * Returns the first of {@code treeLocks} that the session lacks. The holder of a table's fence
-   * takes none, because the holder of a tree's lock can be waiting for that fence.
-   */
-  public Optional<LockMode> findMissingTreeLock(List<LockMode> treeLocks) {
-    return hasFences()
-        ? Optional.empty()
-        : treeLocks.stream().filter(lock -> !fences.contains(lock)).findFirst();
-  }
-
-  /** Fences a table. {@code grantCallback} gets the last version that accessed it. */
-  public Cancellable acquireFence(
-      String table,
-      @Nullable WaitLimit limit,
-      LongConsumer grantCallback,
-      Consumer<SqlError> errorCallback) {
-    return acquireFence(toFence(table), limit, grantCallback, errorCallback);
-  }
-
-  /** Takes a lock that has the lifetime of a fence. */
-  public Cancellable acquireFence(
-      LockMode fence,
-      @Nullable WaitLimit limit,
-      LongConsumer grantCallback,
-      Consumer<SqlError> errorCallback) {
-    return acquireMode(
-        fence,
-        limit,
-        version -> {
-          fences.add(fence);
           grantCallback.accept(version);
         },
         errorCallback);
@@ -234,49 +182,9 @@ public final class SessionLocks {
     }
   }
 
-  public void releaseFences(Runnable callback) {
-    stopFenceTimer();
-    List<LockMode> released = List.copyOf(fences);
-    fences.clear();
-    unlock(released, callback);
-  }
-
-  /** The argument of {@link #releaseFencesAfter} that keeps the present fences. */
-  public int getFenceCount() {
-    return fences.size();
-  }
-
-  /** Releases the fences after the first {@code keptCount}. */
-  public void releaseFencesAfter(int keptCount, Runnable callback) {
-    List<LockMode> released = fences.stream().skip(keptCount).toList();
-    released.forEach(fences::remove);
-    unlock(released, callback);
-  }
-
   /** Releases everything that ends with the transaction. */
   public void endTransaction(Runnable callback) {
-    releaseFences(() -> releaseTransactionLocks(0, callback));
-  }
-
-  /** Releases the fences unless the session runs another statement soon. */
-  public void startFenceTimer() {
-    startFenceTimer(loop.timeouts().fenceIdle());
-  }
-
-  /** Releases the fences after {@code timeout}, unless {@link #stopFenceTimer} comes first. */
-  public void startFenceTimer(Duration timeout) {
-    stopFenceTimer();
-    if (!fences.isEmpty()) {
-      fenceTimer =
-          loop.scheduler().schedule(timeout, () -> guard.execute(() -> releaseFences(() -> {})));
-    }
-  }
-
-  public void stopFenceTimer() {
-    if (fenceTimer != null) {
-      fenceTimer.cancel();
-      fenceTimer = null;
-    }
+    releaseTransactionLocks(0, callback);
   }
 
   private Cancellable acquireMode(
@@ -286,7 +194,7 @@ public final class SessionLocks {
       Consumer<SqlError> errorCallback) {
     if (isHeld(lock)) {
       grantCallback.accept(0);
-    } else if (sessionCounts.size() + transactionLocks.size() + fences.size() >= MAX_LOCKS) {
+    } else if (sessionCounts.size() + transactionLocks.size() >= MAX_LOCKS) {
       errorCallback.accept(
           SqlError.of(
               SqlError.PROGRAM_LIMIT_EXCEEDED,
@@ -310,9 +218,7 @@ public final class SessionLocks {
   }
 
   public boolean isHeld(LockMode lock) {
-    return sessionCounts.containsKey(lock)
-        || transactionLocks.contains(lock)
-        || fences.contains(lock);
+    return sessionCounts.containsKey(lock) || transactionLocks.contains(lock);
   }
 
   /**
@@ -342,9 +248,5 @@ public final class SessionLocks {
           free.get(index).shared(),
           index == free.size() - 1 ? complete : () -> {});
     }
-  }
-
-  private static LockMode toFence(String table) {
-    return new LockMode(new LockName.QualifiedFence(table), false);
   }
 }

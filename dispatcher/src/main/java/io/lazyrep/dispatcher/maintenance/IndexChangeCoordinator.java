@@ -16,7 +16,6 @@ import io.lazyrep.dispatcher.model.ClusterErrors;
 import io.lazyrep.dispatcher.model.LocalState;
 import io.lazyrep.dispatcher.model.ResultListener;
 import io.lazyrep.dispatcher.model.WaitLimit;
-import io.lazyrep.dispatcher.routing.LeaseTracker;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
@@ -223,9 +222,8 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
   private void startCommit(IndexChangeStatus.Reached reached, String replicaId) {
     Batch batch = new Batch();
     batch.add(new Operation.Query(reached.commit()), ParsedStatement.parse(reached.commit()));
-    // Under the lease, only the home commits DDL.
-    ReplicaConnection home =
-        cluster.homes() instanceof LeaseTracker leases ? leases.findHome() : null;
+    // Only the home commits DDL.
+    ReplicaConnection home = cluster.leases().findHome();
     session.setLocalState(
         localState.withSetting(
             TrackedSetting.REPLICA, home == null ? replicaId : home.getId(), true));
@@ -302,7 +300,6 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
     }
   }
 
-  /** A commit that kept losing has taken fences. */
   private void endCommit(Runnable next) {
     commit = null;
     stopStep();

@@ -1,25 +1,18 @@
 package io.lazyrep.dispatcher.model;
 
 import io.lazyrep.core.Hashing;
-import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
-import io.lazyrep.core.execution.TreeMember;
 import io.lazyrep.core.writeset.ReadLocks;
-import io.lazyrep.dispatcher.statement.FenceRequest;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.StatementCache;
-import io.lazyrep.sql.ColumnAddition;
+import io.lazyrep.dispatcher.statement.TableLockRequest;
 import io.lazyrep.sql.RelativeTime;
-import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
-import io.lazyrep.sql.TokenCursor;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +26,7 @@ public final class Batch {
 
   private final List<Operation> operations = new ArrayList<>(4);
   private final List<ParsedStatement> statements = new ArrayList<>(1);
-  private FenceRequest fences = FenceRequest.NONE;
+  private TableLockRequest tableLocks = TableLockRequest.NONE;
   private long byteCount;
   private int executionCount;
   private byte @Nullable [] arguments;
@@ -42,9 +35,6 @@ public final class Batch {
   private boolean locksRows;
   private boolean resumesPortal;
   private @Nullable String boundPortal;
-
-  /** The tables of {@link #getFences}, once a replica has resolved them. */
-  public List<String> fencedTables = List.of();
 
   /** Adds an operation. {@code statement} is the one that it starts to execute, if any. */
   public void add(Operation operation, @Nullable ParsedStatement statement) {
@@ -67,7 +57,7 @@ public final class Batch {
     if (statement != null
         && (statements.isEmpty() || !statements.get(statements.size() - 1).equals(statement))) {
       statements.add(statement);
-      fences = fences.merge(statement.fences());
+      tableLocks = tableLocks.merge(statement.tableLocks());
       isUpdate |= statement.isUpdate();
       locksRows |= statement.locksRows();
     }
@@ -201,67 +191,30 @@ public final class Batch {
     return Hashing.hash(0, first.text());
   }
 
-  /** Whether it probably needs no fence to commit on a busy table. */
-  public boolean onlyAddsColumns() {
-    return !fences.tables().isEmpty()
-        && statements.size() == 1
-        && ColumnAddition.matches(statements.get(0).statement().text());
-  }
-
-  /** Whether it has DDL that can lock a table which its text does not name, and so cannot fence. */
-  public boolean dropsOrAltersObject() {
-    return statements.stream()
-        .filter(statement -> statement.kind() == StatementKind.DDL)
-        .map(statement -> new TokenCursor(SqlLexer.tokenize(statement.statement().text(), 4)))
-        .anyMatch(
-            cursor ->
-                cursor.acceptAny("drop", "alter")
-                    && !cursor.accept("table")
-                    && !cursor.accept("index", "concurrently"));
-  }
-
-  /** Whether it has fences, and all are those of {@code LOCK TABLE}. */
-  public boolean onlyFencesForLocks() {
-    return !fences.tables().isEmpty()
+  /** Whether it locks tables, and only with {@code LOCK TABLE}. */
+  public boolean onlyLocksExplicitly() {
+    return !tableLocks.tables().isEmpty()
         && statements.stream()
             .allMatch(
                 statement ->
                     statement.kind() == StatementKind.LOCK
-                        || statement.fences().tables().isEmpty());
+                        || statement.tableLocks().tables().isEmpty());
   }
 
   public int hashShapes() {
     return statements.stream().map(ParsedStatement::shape).toList().hashCode();
   }
 
-  /** Returns {@code tables}, which it fences, and their {@link ReadLocks} if it can take those. */
+  /** Returns {@code tables}, which it locks, and their {@link ReadLocks} if it can take those. */
   public List<String> addReadLocks(List<String> tables) {
-    return onlyFencesForLocks() && statements.stream().anyMatch(FenceRequest::isAccessExclusiveLock)
+    return onlyLocksExplicitly()
+            && statements.stream().anyMatch(TableLockRequest::isAccessExclusiveLock)
         ? tables.stream().flatMap(table -> Stream.of(table, ReadLocks.getName(table))).toList()
         : tables;
   }
 
-  /**
-   * Returns its locks for the trees of {@code members}, which it fences, in lock order. Only
-   * truncations of partitions can commit beside each other.
-   */
-  public List<LockMode> listTreeLocks(List<TreeMember> members) {
-    if (onlyFencesForLocks()) {
-      return List.of();
-    }
-    boolean onlyTruncates = fences.purpose() == FenceRequest.Purpose.TRUNCATE;
-    Map<String, Boolean> isSharedByRoot = new TreeMap<>();
-    for (TreeMember member : members) {
-      isSharedByRoot.merge(
-          member.rootName(), onlyTruncates && member.isLeafPartition(), Boolean::logicalAnd);
-    }
-    return isSharedByRoot.entrySet().stream()
-        .map(tree -> new LockMode(new LockName.TableTree(tree.getKey()), tree.getValue()))
-        .toList();
-  }
-
-  public FenceRequest getFences() {
-    return fences;
+  public TableLockRequest getTableLocks() {
+    return tableLocks;
   }
 
   /** Whether a statement writes by its keyword. Others may write too. */

@@ -86,11 +86,6 @@ public final class ClusterErrors {
         "concurrent update" + (table.isEmpty() ? "" : " of table " + table), null);
   }
 
-  public static SqlError createLostTableLock(String table) {
-    return createConflict(
-        "concurrent update", "Another transaction has used table " + table + " since its lock.");
-  }
-
   /** {@code transactionIds} starts with the newest. */
   public static SqlError createUnknownOutcome(String cause, List<String> transactionIds) {
     String newestId = transactionIds.get(0);

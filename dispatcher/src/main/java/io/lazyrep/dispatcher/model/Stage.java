@@ -4,7 +4,7 @@ package io.lazyrep.dispatcher.model;
 public enum Stage {
   /** An update waits for admission control. */
   ADMISSION,
-  /** It waits for a fence, an advisory lock, a permit, a group or the backoff before a retry. */
+  /** It waits for a lease, an advisory lock, a permit, a group or the backoff before a retry. */
   QUEUE,
   BARRIER,
   /** From routing until the result, which includes the replica's wait for the required version. */

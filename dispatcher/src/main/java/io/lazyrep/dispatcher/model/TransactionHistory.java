@@ -10,9 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -120,15 +118,9 @@ public final class TransactionHistory {
     return entries.stream().map(Entry::batch).toList();
   }
 
-  public Set<String> listFencedTables() {
-    return streamEffectiveBatches()
-        .flatMap(batch -> batch.fencedTables.stream())
-        .collect(Collectors.toSet());
-  }
-
-  /** Whether a statement has locked a table, with or without a fence. */
+  /** Whether a statement has locked a table. */
   public boolean hasTableLocks() {
-    return streamEffectiveBatches().anyMatch(batch -> !batch.getFences().tables().isEmpty());
+    return streamEffectiveBatches().anyMatch(batch -> !batch.getTableLocks().tables().isEmpty());
   }
 
   private Stream<Batch> streamEffectiveBatches() {
@@ -142,7 +134,7 @@ public final class TransactionHistory {
     return entries.size();
   }
 
-  /** The batches from {@code firstIndex} on have lost their table locks, so they need no fences. */
+  /** The batches from {@code firstIndex} on have lost their table locks. */
   public void markRolledBack(int firstIndex) {
     rolledBackIndexes.set(Math.min(firstIndex, entries.size()), entries.size());
   }

@@ -87,7 +87,7 @@ final class BatchPlanner {
       StatementFacts facts, boolean finish, TransactionFacts transaction) {
     ParsedStatement statement = facts.statement();
     if (transaction.isReadOnly() && !transaction.earlier().needsHome()) {
-      return statement.kind() == StatementKind.LOCK && !statement.fences().tables().isEmpty()
+      return statement.kind() == StatementKind.LOCK && !statement.tableLocks().tables().isEmpty()
           ? planSchemaLock(transaction)
           : UNKNOWN_READ;
     } else if (statement.touchesNoTable()) {
@@ -152,7 +152,7 @@ final class BatchPlanner {
                 && facts.locksRows()
                 && transaction.busyTables().isEmpty());
     // A DO block can contain DDL.
-    boolean needsHome = leasesAll || !statement.fences().tables().isEmpty();
+    boolean needsHome = leasesAll || !statement.tableLocks().tables().isEmpty();
     return new BatchPlan(
         leasesAll ? TableSet.ALL : TableSet.NONE,
         TableSet.ALL,

@@ -161,7 +161,6 @@ final class HeldLocks implements LeaseTracker.Holder {
       return;
     }
     attempt.rollBack(
-        0,
         Duration.ofNanos(cluster.timeouts().replicaNanos()),
         outcome -> {
           if (outcome instanceof Outcome.RolledBack) {

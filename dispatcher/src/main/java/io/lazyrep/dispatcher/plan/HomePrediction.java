@@ -5,7 +5,7 @@ import io.lazyrep.dispatcher.freshness.HomeProfile;
 import io.lazyrep.dispatcher.freshness.SessionAnalyses;
 import io.lazyrep.dispatcher.freshness.ShapeProfile;
 import io.lazyrep.dispatcher.model.Batch;
-import io.lazyrep.dispatcher.routing.HomeLocator;
+import io.lazyrep.dispatcher.routing.LeaseTracker;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.transaction.SessionContext;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Predicts from earlier transactions whether an interactive one will need the home. */
 final class HomePrediction {
-  private final HomeLocator homes;
+  private final LeaseTracker leases;
   private final SessionContext session;
 
   /** That of the first statement of the transaction, which learns from its end. */
@@ -24,8 +24,8 @@ final class HomePrediction {
 
   private boolean isPredicted;
 
-  HomePrediction(HomeLocator homes, SessionContext session) {
-    this.homes = homes;
+  HomePrediction(LeaseTracker leases, SessionContext session) {
+    this.leases = leases;
     this.session = session;
   }
 
@@ -43,7 +43,7 @@ final class HomePrediction {
       return;
     }
     SessionAnalyses analyses = session.getAnalyses();
-    ReplicaConnection home = homes.findHome();
+    ReplicaConnection home = leases.findHome();
     boolean mayNeedHome =
         isFirst && (session.takeHomePreference() || (home != null && home.isAlmostIdle()));
     for (ParsedStatement statement : batch.getStatements()) {

@@ -8,7 +8,6 @@ import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.statement.LockProbe;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.RowLocking;
-import io.lazyrep.dispatcher.statement.TrackedSetting;
 import io.lazyrep.dispatcher.transaction.HomePlacement;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
@@ -38,11 +37,6 @@ final class IndirectLocks {
     hasProbedLock = false;
     boolean isAnalyzed = findAnalyzedLocks(batch);
     if (!transaction.isReadOnly(session)
-        // Under the lease, a read without an analysis would count as a holder of locks.
-        && (transaction.getPlacement() instanceof LeasePlacement
-            || session.getSetting(TrackedSetting.REPLICA).isEmpty())
-        // The analysis could wait for the transaction's own table locks.
-        && !session.getLocks().hasFences()
         && ((!isAnalyzed && options.canAwaitAnalysis())
             || (!probeLocks(batch) && options.canAwaitProbe()))) {
       return false;
@@ -107,7 +101,7 @@ final class IndirectLocks {
 
   /** Returns false if a probe has no analysis yet. */
   private boolean probeLocks(Batch batch) {
-    if (!session.canChangeReplica()) {
+    if (session.getPinnedReplica() != null) {
       return true;
     }
     SessionAnalyses analyses = session.getAnalyses();

@@ -65,10 +65,9 @@ public final class LeasePlacement implements HomePlacement {
   private long analysisVersion;
   private boolean hasLockingClause;
 
-  public LeasePlacement(
-      ClusterAccess cluster, LeaseTracker leases, SessionContext session, Transaction transaction) {
+  public LeasePlacement(ClusterAccess cluster, SessionContext session, Transaction transaction) {
     this.cluster = cluster;
-    this.leases = leases;
+    leases = cluster.leases();
     this.session = session;
     this.transaction = transaction;
     prediction = new HomePrediction(leases, session);
@@ -81,7 +80,7 @@ public final class LeasePlacement implements HomePlacement {
     locks.checkNotLost();
     // An analysis could wait for the transaction's own table locks.
     boolean canAwait = options.canAwaitAnalysis() && !earlier.isOpaque();
-    if (leases.isEnabled()
+    if (leases.hasRowLocks()
         && !indirectLocks.inspect(
             batch,
             new Options(
@@ -96,7 +95,7 @@ public final class LeasePlacement implements HomePlacement {
         && cluster.getNanoTime() - batchStartNanos < MAX_BRIEF_LEASE_WAIT_NANOS) {
       return Requirement.LEASE_RELEASE;
     }
-    Need batchNeed = findNeed(options.canMove());
+    Need batchNeed = findNeed(options.canMove() && !isPossibleReader(batch));
     need = batchNeed.compareTo(need) > 0 ? batchNeed : need;
     if (!needsHome()) {
       if (!finish && !transaction.isReadOnly(session)) {
@@ -127,13 +126,8 @@ public final class LeasePlacement implements HomePlacement {
   }
 
   @Override
-  public boolean hasClaims() {
+  public boolean leasesTables() {
     return !getLeasedTables().isEmpty();
-  }
-
-  @Override
-  public boolean commitsInPlace() {
-    return needsHome();
   }
 
   @Override
@@ -194,7 +188,7 @@ public final class LeasePlacement implements HomePlacement {
         leased,
         request.accessedTables(),
         request.isMultiSnapshot() || (isReplay && transaction.runsAtReadCommitted()),
-        !leases.isEnabled() || delaysWriters(),
+        !leases.hasRowLocks() || delaysWriters(),
         usesAnalyses ? analysisVersion : HomeRequest.ANY_VERSION);
   }
 
@@ -267,7 +261,7 @@ public final class LeasePlacement implements HomePlacement {
     return outcome.hasEffects()
         && !source.isUnderLease()
         && !source.getReplica().getId().equals(leases.getHomeId())
-        && session.canChangeReplica()
+        && session.getPinnedReplica() == null
         && leases.getLease().tables().overlaps(current.lockedTables())
         && !InjectedFault.SKIP_FOREIGN_LOCK_CHECK.isEnabled();
   }
@@ -331,7 +325,7 @@ public final class LeasePlacement implements HomePlacement {
                 earlier,
                 transaction.runsAtReadCommitted(),
                 transaction.isReadOnly(session),
-                leases.isEnabled(),
+                leases.hasRowLocks(),
                 transaction.contention.isContended() && session.canChangeReplica(),
                 leases.getBusyTables()))
         .merge(added);
@@ -364,6 +358,14 @@ public final class LeasePlacement implements HomePlacement {
         canMove && followsLease(current) && !locks.holdsAny(leases.getDrainedTables());
 
     return shouldMove || locksLeasedTable() ? Need.REQUIRED : Need.NONE;
+  }
+
+  /**
+   * Whether {@code batch} may only read an established snapshot, which a move could lose. If it has
+   * effects after all, {@link #hasLockedAway} reports that.
+   */
+  private boolean isPossibleReader(Batch batch) {
+    return current.isOpaque() && !batch.isUpdate() && !transaction.history.isBeforeSnapshot();
   }
 
   /** Whether the planned batch is known to write or lock a table that is leased. */
@@ -402,7 +404,7 @@ public final class LeasePlacement implements HomePlacement {
     TableSet briefTables = leases.getLease().briefTables();
     TableSet busy = leases.getBusyTables();
     return briefTables.overlaps(current.lockedTables())
-        || (leases.isEnabled() ? busy.filter(drained::contains) : drained)
+        || (leases.hasRowLocks() ? busy.filter(drained::contains) : drained)
             .overlaps(current.lockedTables());
   }
 

@@ -20,13 +20,15 @@ public interface BatchWaits {
   /** Applies the session's timeouts to a wait on the replica that no backend sees. */
   void limitQueueWait(Attempt attempt, boolean awaitsLock);
 
-  /** The last version that accessed each table whose fence this batch has taken. */
-  Map<String, Long> getFencedVersions();
+  /**
+   * The last version that has changed each table that the batch locks, when its name was resolved.
+   */
+  Map<String, Long> getLockedTableVersions();
 
-  /** Makes later waits fence {@code tables}, which are named {@code schema.name}. */
-  void addFences(List<String> tables);
+  /** Makes the next run lease {@code tables}, which are named {@code schema.name}. */
+  void addLeasedTables(List<String> tables);
 
-  /** Continues after a lost conflict. The earlier barrier suffices unless fences were added. */
+  /** Continues after a lost conflict. The earlier barrier suffices. */
   void resumeAfterLoss();
 
   /** Awaits all preconditions again after {@code delay}. */

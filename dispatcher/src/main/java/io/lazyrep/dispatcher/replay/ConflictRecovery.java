@@ -7,10 +7,9 @@ import io.lazyrep.core.writeset.ReadLocks;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.dispatcher.contention.ContentionControl;
-import io.lazyrep.dispatcher.freshness.RetryFences;
+import io.lazyrep.dispatcher.freshness.RetryLeases;
 import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.model.ClusterErrors;
-import io.lazyrep.dispatcher.plan.LeasePlacement;
 import io.lazyrep.dispatcher.plan.ReadCommitted;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
@@ -121,25 +120,19 @@ public final class ConflictRecovery {
     table = abort.table();
     rowKey = abort.key();
     error = ClusterErrors.describeAbort(abort);
-    boolean hasMissedHolder = isConflict && isDetachedReadLock(writeset);
-    if (hasMissedHolder) {
-      session.suspendDetachedReads(cluster.getNanoTime());
-    }
     if (writeset != null && ReadLocks.findTable(table) != null) {
       // The client also retries after a replay that differs.
-      recordRetryFences(writeset);
+      recordRetryLeases(writeset);
     }
     return tryRecovery(
         transaction.getRevealedId() == null
-            && !hasMissedHolder
-            && !hasLockAfterDetachedRead(writeset)
             && (!transaction.hasStarted()
                 || ((isConflict || transaction.runsAtReadCommitted())
                     && !hasObservedLoss(List.of(table)))),
         writeset);
   }
 
-  private void recordRetryFences(Writeset lostWriteset) {
+  private void recordRetryLeases(Writeset lostWriteset) {
     if (transaction.runsAtReadCommitted() || !hasExclusiveAccess(lostWriteset)) {
       return;
     }
@@ -149,22 +142,9 @@ public final class ConflictRecovery {
             .map(TableAccess::table)
             .toList();
     Batch firstBatch = transaction.history.listBatches().stream().findFirst().orElse(batch);
-    for (RetryFences retryFences : session.listRetryFences(firstBatch)) {
-      retryFences.recordFailure(tables, firstBatch.hashShapes(), cluster.getNanoTime());
+    for (RetryLeases retryLeases : session.listRetryLeases(firstBatch)) {
+      retryLeases.recordFailure(tables, firstBatch.hashShapes(), cluster.getNanoTime());
     }
-  }
-
-  /** Whether the conflict can concern a detached read, which a replay would not repeat. */
-  private boolean hasLockAfterDetachedRead(@Nullable Writeset writeset) {
-    return transaction.getDetachedReadVersions().containsKey(table) && hasExclusiveAccess(writeset);
-  }
-
-  /** Whether it has lost to a {@code LOCK TABLE} that a detached read has not waited for. */
-  private boolean isDetachedReadLock(@Nullable Writeset writeset) {
-    String readTable = ReadLocks.findTable(table);
-    return readTable != null
-        && transaction.getDetachedReadVersions().containsKey(readTable)
-        && !hasExclusiveAccess(writeset);
   }
 
   private boolean hasExclusiveAccess(@Nullable Writeset writeset) {
@@ -208,14 +188,14 @@ public final class ConflictRecovery {
     retriedTables.add(table);
     cluster.metrics().recordRetry();
     transaction.leaveOptimisticLevel(session);
-    if (isAutocommitDdlUnderLease()) {
+    if (isAutocommitDdl()) {
       // At snapshot isolation it would lose again to each writer whose lock it waits for.
       transaction.setRunsAtReadCommitted(true);
     }
-    if (!transaction.runsAtReadCommitted() && retryPolicy.needsFences(lostWriteset)) {
-      waits.addFences(listWrittenTables(lostWriteset));
+    if (!transaction.runsAtReadCommitted() && retryPolicy.needsLease(lostWriteset)) {
+      waits.addLeasedTables(listWrittenTables(lostWriteset));
       if (ReadLocks.findTable(table) != null) {
-        waits.addFences(List.of(table));
+        waits.addLeasedTables(List.of(table));
       }
     }
     waits.renewStartDeadline();
@@ -246,16 +226,15 @@ public final class ConflictRecovery {
   }
 
   /** Such a statement then takes its snapshot after its locks, as if it had started later. */
-  private boolean isAutocommitDdlUnderLease() {
+  private boolean isAutocommitDdl() {
     ParsedStatement statement = batch.findOnlyExecution();
-    return transaction.getPlacement() instanceof LeasePlacement
-        && session.supportsReadCommitted()
+    return session.supportsReadCommitted()
         && finish
         && !transaction.hasStarted()
         && !transaction.isExplicit()
         && statement != null
         && (statement.kind() == StatementKind.DDL || statement.kind() == StatementKind.TRUNCATE)
-        && !statement.fences().tables().isEmpty();
+        && !statement.tableLocks().tables().isEmpty();
   }
 
   /** A replay that will probably differ should fail without a wait. */
@@ -278,7 +257,7 @@ public final class ConflictRecovery {
    * replay would give the same results. A null {@code tables} means any.
    */
   private boolean hasObservedLoss(@Nullable List<String> tables) {
-    return (transaction.wasIdleAfterWrite() && !transaction.getPlacement().hasClaims())
+    return (transaction.wasIdleAfterWrite() && !transaction.getPlacement().leasesTables())
         || hasScanned(tables);
   }
 

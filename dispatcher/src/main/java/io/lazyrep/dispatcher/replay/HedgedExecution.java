@@ -3,7 +3,6 @@ package io.lazyrep.dispatcher.replay;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Outcome;
-import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.freshness.ShapeProfile;
@@ -126,7 +125,7 @@ public final class HedgedExecution implements Attempt.Listener {
     if (replica == home
         && (home.isHealthy(nowNanos)
             || ((transaction.getPlacement().needsHome() || home.keepsHome())
-                && cluster.homes().findHome() == home))) {
+                && cluster.leases().findHome() == home))) {
       return;
     }
     endLongHedge(current, nowNanos);
@@ -338,8 +337,8 @@ public final class HedgedExecution implements Attempt.Listener {
             session.getPinnedReplica() != null,
             transaction.contention.getMode(),
             transaction.runsAtReadCommitted(),
-            transaction.getPlacement().commitsInPlace(),
-            Map.copyOf(transaction.getDetachedReadVersions()),
+            transaction.getPlacement().needsHome(),
+            Map.of(),
             !session.getLocks().getAdvisoryLocks().isEmpty(),
             session.getAddresses());
     if (!finish && transaction.findFirstStart() == null) {
@@ -352,7 +351,6 @@ public final class HedgedExecution implements Attempt.Listener {
         0,
         batch.getOperations(),
         finish,
-        new ReplicaRequest.LockUse(0, transaction.mayWaitForLocks(true)),
         transaction.getPlacement().prepareRun(replica, transaction.hasStarted()),
         this);
   }

@@ -55,7 +55,7 @@ public final class Repeatability {
     return (batch.needsSnapshot() || finish)
         && !hasShownOutput
         && !hasIrreversibleCall
-        && session.canChangeReplica()
+        && session.getPinnedReplica() == null
         && canReplay(session, transaction)
         && !transaction.history.hasTableLocks();
   }

@@ -18,15 +18,15 @@ import org.jspecify.annotations.Nullable;
 /** Decides whether and when a transaction whose results the client has not seen runs again. */
 public final class RetryPolicy {
   private static final Duration MAX_BACKOFF = Duration.ofMillis(20);
-  private static final Duration MAX_FENCED_BACKOFF = Duration.ofMillis(50);
+  private static final Duration MAX_WAIT_BACKOFF = Duration.ofMillis(50);
 
   /** A statement that outlasts the retry period still gets this many attempts. */
   private static final int MIN_ATTEMPTS = 12;
 
   private static final int LARGE_WRITESET_KEYS = 64;
-  private static final int LOSSES_BEFORE_LARGE_FENCE = 2;
+  private static final int LOSSES_BEFORE_LARGE_LEASE = 2;
 
-  private static final int LOSSES_BEFORE_FENCE = 10;
+  private static final int LOSSES_BEFORE_LEASE = 10;
   private static final long STARVATION_NANOS = 1_000_000_000;
 
   private final ClusterAccess cluster;
@@ -75,20 +75,20 @@ public final class RetryPolicy {
     return limit != null && limit.hasExpired(cluster.getNanoTime()) ? limit.error() : null;
   }
 
-  /** Returns the delay before a retry after another session's fence or an unavailable replica. */
+  /** Returns the delay before a retry after an unavailable replica. */
   public Duration recordWait() {
-    return cluster.loop().computeBackoff(++waitCount, MAX_FENCED_BACKOFF);
+    return cluster.loop().computeBackoff(++waitCount, MAX_WAIT_BACKOFF);
   }
 
   /**
-   * Whether the transaction is unlikely to ever win unless it stops the other writers. A fence
+   * Whether the transaction is unlikely to ever win unless it stops the other writers. A lease
    * delays all of them, so a small transaction gets one only after it has starved.
    */
-  boolean needsFences(@Nullable Writeset lostWriteset) {
-    if (lostWriteset != null && lossCount >= LOSSES_BEFORE_LARGE_FENCE && isLarge(lostWriteset)) {
+  boolean needsLease(@Nullable Writeset lostWriteset) {
+    if (lostWriteset != null && lossCount >= LOSSES_BEFORE_LARGE_LEASE && isLarge(lostWriteset)) {
       return true;
     }
-    return lossCount >= LOSSES_BEFORE_FENCE
+    return lossCount >= LOSSES_BEFORE_LEASE
         && cluster.getNanoTime() - startNanos >= STARVATION_NANOS;
   }
 

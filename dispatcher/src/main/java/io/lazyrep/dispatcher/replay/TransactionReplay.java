@@ -4,7 +4,6 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Outcome;
-import io.lazyrep.core.writeset.ReadLocks;
 import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.model.ClusterErrors;
@@ -19,8 +18,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +73,7 @@ public final class TransactionReplay implements Attempt.Listener {
       return transaction.awaitsReplay();
     }
     return (transaction.history.isBeforeSnapshot() && !batch.isEmpty())
-        || !batch.getFences().tables().isEmpty()
+        || !batch.getTableLocks().tables().isEmpty()
         || missesLockHolder(transaction, batch);
   }
 
@@ -91,20 +88,9 @@ public final class TransactionReplay implements Attempt.Listener {
   /** Replays the history if {@code batch} needs that. A callback can run inside this call. */
   public void start(Batch batch) {
     long snapshotVersion = transaction.getSnapshotVersion();
-    Set<String> earlierTables = history.listFencedTables();
-    boolean hasChangedTable = false;
-    for (Map.Entry<String, Long> fence : waits.getFencedVersions().entrySet()) {
-      // A reader that has committed before the first query is visible after the renewal.
-      boolean isRenewable =
-          history.isBeforeSnapshot() && ReadLocks.findTable(fence.getKey()) != null;
-      if (fence.getValue() > snapshotVersion
-          && earlierTables.contains(fence.getKey())
-          && !isRenewable) {
-        abortCallback.accept(ClusterErrors.createLostTableLock(fence.getKey()));
-        return;
-      }
-      hasChangedTable |= fence.getValue() > snapshotVersion;
-    }
+    boolean hasChangedTable =
+        waits.getLockedTableVersions().values().stream()
+            .anyMatch(version -> version > snapshotVersion);
     boolean isRequired = missesLockHolder(transaction, batch);
     boolean isUseful =
         !holdsLeasedLocks()

@@ -75,9 +75,7 @@ public final class Attempt {
   private long startVersion;
   private long requiredVersion;
   private boolean isFinishing;
-  private boolean isAtHome;
   private boolean isReadCommitted;
-  private boolean isSubmitted;
   private boolean hasFailedRun;
   private boolean hasEnded;
 
@@ -130,11 +128,6 @@ public final class Attempt {
     return hasFailedRun;
   }
 
-  /** Whether the latest Run has returned what a finish without operations would. */
-  public boolean hasPreview() {
-    return preview != null;
-  }
-
   /** Whether the latest Run was to end the transaction. */
   public boolean isFinishing() {
     return isFinishing;
@@ -150,12 +143,10 @@ public final class Attempt {
       long laterRequiredVersion,
       List<Operation> operations,
       boolean finish,
-      ReplicaRequest.LockUse lockUse,
       @Nullable HomeRequest home,
       Listener runListener) {
     requiredVersion = start == null ? laterRequiredVersion : start.requiredVersion();
     if (start != null) {
-      isAtHome = start.isAtHome();
       isReadCommitted = start.isReadCommitted();
     }
     if (start != null || isReadCommitted) {
@@ -163,7 +154,6 @@ public final class Attempt {
     }
     if (home != null) {
       epoch = home.epoch();
-      isAtHome = true;
       preview = null;
     }
     isFinishing = finish;
@@ -179,23 +169,13 @@ public final class Attempt {
     }
     sendRequest(
         new ReplicaRequest.Run(
-            id,
-            start,
-            laterRequiredVersion,
-            operations,
-            finish,
-            home == null ? lockUse : ReplicaRequest.LockUse.NONE,
-            home),
+            id, start, laterRequiredVersion, operations, finish, ReplicaRequest.LockUse.NONE, home),
         runListener);
   }
 
-  /** Unless the attempt is at home, the replica rolls back while the writeset is certified. */
+  /** The replica rolls back while the writeset is certified. */
   private void finishWithPreview(Completion finished, Listener runListener) {
-    sendRequest(
-        continuesAfter(finished.outcome())
-            ? new ReplicaRequest.SubmitPreview(id)
-            : new ReplicaRequest.Abort(id),
-        runListener);
+    sendRequest(new ReplicaRequest.Abort(id), runListener);
     replica
         .getScheduler()
         .execute(
@@ -301,43 +281,15 @@ public final class Attempt {
     sendIfOpen(new ReplicaRequest.AbortBlockers(id));
   }
 
-  /** Whether it keeps its locks until it is settled or aborted. */
-  public boolean isAtHome() {
-    return isAtHome;
-  }
-
-  /** Makes an open attempt one at home. */
-  public void enterHome() {
-    if (!isAtHome) {
-      isAtHome = true;
-      preview = null;
-      sendIfOpen(new ReplicaRequest.KeepLocks(id));
-    }
-  }
-
   public boolean isReadCommitted() {
     return isReadCommitted;
   }
 
   /**
-   * While {@code submitted}, {@link #abort} has no effect. The next waiter for the attempt's locks
-   * would otherwise overtake a writeset that may commit, or the barrier of a rollback.
+   * Sends a {@link ReplicaRequest.RollBack}. {@code callback} gets the outcome once the replica has
+   * confirmed that or has failed, or after {@code timeout}.
    */
-  public void setSubmitted(boolean submitted) {
-    isSubmitted = submitted;
-  }
-
-  /** Ends an attempt at home whose writeset has committed as {@code version}. */
-  public void settle(long version) {
-    sendIfOpen(new ReplicaRequest.Settle(id, version));
-    end();
-  }
-
-  /**
-   * Sends a {@link ReplicaRequest.RollBack} with {@code version}. {@code callback} gets the outcome
-   * once the replica has confirmed that or has failed, or after {@code timeout}.
-   */
-  public void rollBack(long version, Duration timeout, Consumer<Outcome> callback) {
+  public void rollBack(Duration timeout, Consumer<Outcome> callback) {
     if (hasEnded) {
       callback.accept(replica.createFailure().outcome());
       return;
@@ -353,7 +305,7 @@ public final class Attempt {
                 });
     requiredVersion = 0;
     sendRequest(
-        new ReplicaRequest.RollBack(id, version),
+        new ReplicaRequest.RollBack(id, 0),
         new Listener() {
           @Override
           public void onOutput(Attempt attempt, byte[] messages) {}
@@ -371,9 +323,6 @@ public final class Attempt {
 
   /** Idempotent. The listener gets no further call. */
   public void abort() {
-    if (isSubmitted) {
-      return;
-    }
     sendIfOpen(new ReplicaRequest.Abort(id));
     takeListener();
     takeVerdictListener();
@@ -482,7 +431,7 @@ public final class Attempt {
 
   private boolean continuesAfter(Outcome outcome) {
     if (outcome instanceof Outcome.Finished finished) {
-      return finished.awaitsVerdict() || (isAtHome && finished.writeset() != null);
+      return finished.awaitsVerdict() || (isUnderLease() && finished.writeset() != null);
     }
     if (outcome instanceof Outcome.LeaseRefused refused) {
       return refused.reason() == Outcome.LeaseRefused.Reason.OUTDATED_ANALYSIS;

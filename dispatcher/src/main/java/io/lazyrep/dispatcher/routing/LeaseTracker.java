@@ -6,12 +6,14 @@ import io.lazyrep.core.lease.Lease;
 import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.InjectedFault;
+import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.dispatcher.barrier.BarrierBatcher;
 import io.lazyrep.dispatcher.model.LoopContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * What one event loop knows of the home's {@link Lease}. It has a replica named as the home, and
  * tells the loop's lock holders when a change of the lease may have cost them their locks.
  */
-public final class LeaseTracker extends HomeLocator {
+public final class LeaseTracker {
   /** A transaction that can hold locks, at home or elsewhere. */
   public interface Holder {
     /** Whether it can hold a lock of {@code tables} on another replica than {@code home}. */
@@ -34,6 +36,11 @@ public final class LeaseTracker extends HomeLocator {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
+  private final Scheduler scheduler;
+  private final ReplicaPool replicas;
+  private final HomeHealth health;
+  private final long replicaTimeoutNanos;
+  private final boolean hasRowLocks;
   private final BarrierBatcher barriers;
   private final Set<Holder> holders = new LinkedHashSet<>();
   private final Drains drains;
@@ -50,7 +57,11 @@ public final class LeaseTracker extends HomeLocator {
 
   public LeaseTracker(
       LoopContext loop, BarrierBatcher barriers, ReplicaPool replicas, boolean hasRowLocks) {
-    super(loop, replicas, hasRowLocks);
+    scheduler = loop.scheduler();
+    this.replicas = replicas;
+    health = new HomeHealth(loop, replicas);
+    replicaTimeoutNanos = loop.timeouts().replicaNanos();
+    this.hasRowLocks = hasRowLocks;
     this.barriers = barriers;
     drains = new Drains(loop.scheduler(), holders);
     barriers.setLeaseListener(this::onLeaseChange);
@@ -62,7 +73,25 @@ public final class LeaseTracker extends HomeLocator {
     return barriers.getLease();
   }
 
-  @Override
+  /** Whether the engine has row locks and READ COMMITTED. */
+  public boolean hasRowLocks() {
+    return hasRowLocks;
+  }
+
+  /** Returns null if there is no home, or if it has failed. */
+  public @Nullable ReplicaConnection findHome() {
+    ReplicaConnection home = replicas.find(getHomeId());
+    return home == null || health.hasFailed(home) ? null : home;
+  }
+
+  /** Returns the home, or if there is none and {@code expectsLease} the one that would be named. */
+  public Optional<String> findLikelyHomeId(boolean expectsLease) {
+    ReplicaConnection home = findHome();
+    return Optional.ofNullable(home == null && expectsLease ? health.findHealthy() : home)
+        .map(ReplicaConnection::getId);
+  }
+
+  /** The home that the latest barrier has reported, or empty. */
   public String getHomeId() {
     return getLease().homeId();
   }
@@ -113,7 +142,7 @@ public final class LeaseTracker extends HomeLocator {
     if (!isAcquiring) {
       isAcquiring = true;
       ReplicaConnection home = findHome();
-      sendAcquireHome(home != null ? home : chooseSuccessor(currentReplica));
+      sendAcquireHome(home != null ? home : health.chooseSuccessor(currentReplica));
     }
     return () -> waiters.remove(callback);
   }

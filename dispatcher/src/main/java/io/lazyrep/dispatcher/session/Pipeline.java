@@ -14,7 +14,6 @@ import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.model.ClusterErrors;
 import io.lazyrep.dispatcher.model.DispatcherMetrics;
 import io.lazyrep.dispatcher.model.ResultListener;
-import io.lazyrep.dispatcher.plan.ReadCommitted;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.session.PipelineState.AwaitingReply;
 import io.lazyrep.dispatcher.session.PipelineState.ChangingIndex;
@@ -189,8 +188,6 @@ final class Pipeline implements ResultListener {
   void runBatch(Runnable next) {
     if (batch.isEmpty()) {
       runGuarded(next);
-    } else if (ReadCommitted.isDetachedRead(cluster, context, transaction, batch)) {
-      execute(Purpose.READ_DETACHED, next, null);
     } else if (batch.needsSnapshot() || transaction.hasStarted()) {
       execute(batch.needsSnapshot() ? Purpose.RUN : Purpose.PREPARE, next, null);
     } else {
@@ -432,9 +429,7 @@ final class Pipeline implements ResultListener {
     } else if (state instanceof Executing executing && executing.deferredAbort() != null) {
       reportFailure(SqlError.SERIALIZATION_FAILURE, executing.deferredAbort(), false);
     } else {
-      boolean isDetachedRead =
-          state instanceof Executing executing && executing.purpose() == Purpose.READ_DETACHED;
-      reportFailure(sqlState, errorResponse, isCommitFailure && !isDetachedRead);
+      reportFailure(sqlState, errorResponse, isCommitFailure);
     }
   }
 
@@ -485,16 +480,13 @@ final class Pipeline implements ResultListener {
   }
 
   private void execute(Purpose purpose, Runnable next, byte @Nullable [] deferredAbort) {
-    boolean isDetached = purpose == Purpose.PREPARE_DETACHED || purpose == Purpose.READ_DETACHED;
     BatchExecution execution =
         new BatchExecution(
             cluster,
             context,
-            purpose == Purpose.READ_DETACHED
-                ? transaction.createDetachedRead()
-                : isDetached ? new Transaction() : transaction,
+            purpose == Purpose.PREPARE_DETACHED ? new Transaction() : transaction,
             batch,
-            isDetached || purpose == Purpose.COMMIT,
+            purpose == Purpose.PREPARE_DETACHED || purpose == Purpose.COMMIT,
             this);
     transitionTo(new Executing(execution, batch, purpose, next, deferredAbort));
     batch = new Batch();

@@ -49,8 +49,6 @@ sealed interface PipelineState {
     PREPARE,
     /** It prepares statements in a transaction of its own. */
     PREPARE_DETACHED,
-    /** It is a read at READ COMMITTED, which runs in a transaction of its own. */
-    READ_DETACHED,
     /** It ends the session's transaction. */
     COMMIT
   }

@@ -162,7 +162,7 @@ final class StatementRunner {
   void logClusteredIndex(ParsedStatement statement, Runnable next) {
     // The embedded engine, which has no homes, ignores CLUSTER.
     ParsedStatement choice =
-        statement.kind() == StatementKind.MAINTENANCE && cluster.homes().isEnabled()
+        statement.kind() == StatementKind.MAINTENANCE && cluster.leases().hasRowLocks()
             ? ClusteredIndex.createChoice(statement.statement())
             : null;
     if (choice == null) {

@@ -90,7 +90,6 @@ final class TransactionControl {
                   name,
                   context.getLocalState(),
                   context.getLocks().getTransactionLockCount(),
-                  context.getLocks().getFenceCount(),
                   transaction.getBatchCount(),
                   transaction.isReadOnly(context)));
         });
@@ -124,11 +123,7 @@ final class TransactionControl {
           transaction.recordRollbackTo(savepoint);
           SessionLocks locks = context.getLocks();
           pipeline.awaitRelease(
-              callback ->
-                  locks.releaseFencesAfter(
-                      savepoint.fenceCount(),
-                      () -> locks.releaseTransactionLocks(savepoint.lockCount(), callback)),
-              () -> {});
+              callback -> locks.releaseTransactionLocks(savepoint.lockCount(), callback), () -> {});
         });
   }
 

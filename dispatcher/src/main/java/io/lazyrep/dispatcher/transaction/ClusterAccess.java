@@ -21,8 +21,6 @@ import io.lazyrep.dispatcher.model.DispatcherMetrics;
 import io.lazyrep.dispatcher.model.LoopContext;
 import io.lazyrep.dispatcher.model.Watchdog;
 import io.lazyrep.dispatcher.routing.AdmissionControl;
-import io.lazyrep.dispatcher.routing.HomeLocator;
-import io.lazyrep.dispatcher.routing.HomeTracker;
 import io.lazyrep.dispatcher.routing.LeaseTracker;
 import io.lazyrep.dispatcher.routing.ReplicaPool;
 import java.util.Random;
@@ -34,7 +32,7 @@ public record ClusterAccess(
     VersionVector versions,
     BarrierBatcher barriers,
     ReplicaPool replicas,
-    HomeLocator homes,
+    LeaseTracker leases,
     AnalysisCache analyses,
     AdmissionControl admission,
     ContentionControl contention,
@@ -69,9 +67,7 @@ public record ClusterAccess(
             versions,
             barriers,
             replicas,
-            config.get(DispatcherSettings.HOME_LEASE)
-                ? new LeaseTracker(loop, barriers, replicas, hasRowLocks)
-                : new HomeTracker(loop, certifier, barriers, replicas, hasRowLocks),
+            new LeaseTracker(loop, barriers, replicas, hasRowLocks),
             new AnalysisCache(reactor, replicas, versions),
             new AdmissionControl(
                 reactor,

@@ -52,10 +52,7 @@ public interface HomePlacement {
   boolean needsHome();
 
   /** Whether it has made the writers of a table go home itself. */
-  boolean hasClaims();
-
-  /** Whether its next attempt keeps its locks until it commits in place. */
-  boolean commitsInPlace();
+  boolean leasesTables();
 
   /** Returns the replica for its next attempt, or null if any will do or the home is lost. */
   @Nullable ReplicaConnection findReplica();

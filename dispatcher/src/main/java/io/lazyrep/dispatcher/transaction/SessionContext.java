@@ -12,7 +12,7 @@ import io.lazyrep.core.execution.TimeoutSettings;
 import io.lazyrep.core.writeset.Notification;
 import io.lazyrep.dispatcher.contention.ContentionControl;
 import io.lazyrep.dispatcher.freshness.Freshness;
-import io.lazyrep.dispatcher.freshness.RetryFences;
+import io.lazyrep.dispatcher.freshness.RetryLeases;
 import io.lazyrep.dispatcher.freshness.SessionAnalyses;
 import io.lazyrep.dispatcher.freshness.ShapeProfile;
 import io.lazyrep.dispatcher.lock.SessionLocks;
@@ -37,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of a client session that outlives its transactions. */
 public final class SessionContext implements SessionAnalyses.NameContext {
-  private static final long DETACHED_READ_SUSPENSION_NANOS = 60_000_000_000L;
 
   /** The settings that can change which tables a statement touches. */
   private static final List<String> RESOLUTION_SETTINGS =
@@ -64,10 +63,9 @@ public final class SessionContext implements SessionAnalyses.NameContext {
   private String lastReplicaId = "";
   private boolean usesObjectIds;
   private boolean prefersHome;
-  private final RetryFences retryFences = new RetryFences();
+  private final RetryLeases retryLeases = new RetryLeases();
   private @Nullable SocketAddresses addresses;
   private long ownNotificationVersion;
-  private OptionalLong detachedReadLossNanos = OptionalLong.empty();
   private boolean hasQueried;
   private long lastUpdateNanos;
   private long stateBytes;
@@ -221,7 +219,7 @@ public final class SessionContext implements SessionAnalyses.NameContext {
     if (!usesObjectIds && !hasQueried && statement.usesObjectIds() && supportsReadCommitted()) {
       // A driver that reads the catalog at its start should not have to change its replica later.
       lastReplicaId =
-          cluster.homes().findLikelyHomeId(isReadCommittedByDefault()).orElse(lastReplicaId);
+          cluster.leases().findLikelyHomeId(isReadCommittedByDefault()).orElse(lastReplicaId);
     }
     hasQueried |= statement.takesSnapshot();
     usesObjectIds |= statement.usesObjectIds();
@@ -360,28 +358,18 @@ public final class SessionContext implements SessionAnalyses.NameContext {
     return preferred;
   }
 
-  /** Makes the leading reads of its next transactions take locks, so that a retry can commit. */
-  public void suspendDetachedReads(long nowNanos) {
-    detachedReadLossNanos = OptionalLong.of(nowNanos);
-  }
-
-  public boolean canDetachReads(long nowNanos) {
-    return detachedReadLossNanos.isEmpty()
-        || nowNanos - detachedReadLossNanos.getAsLong() > DETACHED_READ_SUSPENSION_NANOS;
-  }
-
   /** A client retries in the same session, or with the same {@code firstBatch} in another. */
-  public List<RetryFences> listRetryFences(Batch firstBatch) {
+  public List<RetryLeases> listRetryLeases(Batch firstBatch) {
     ShapeProfile profile =
         firstBatch.getStatements().isEmpty()
             ? null
             : analyses.findProfile(firstBatch.getStatements().get(0));
-    return profile == null ? List.of(retryFences) : List.of(retryFences, profile.getRetryFences());
+    return profile == null ? List.of(retryLeases) : List.of(retryLeases, profile.getRetryLeases());
   }
 
   /** Whether the engine has READ COMMITTED. */
   public boolean supportsReadCommitted() {
-    return cluster.homes().isEnabled();
+    return cluster.leases().hasRowLocks();
   }
 
   /** Whether the committed settings make READ COMMITTED the level of a new transaction. */

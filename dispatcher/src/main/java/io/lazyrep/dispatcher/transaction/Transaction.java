@@ -14,15 +14,13 @@ import io.lazyrep.dispatcher.model.LocalState;
 import io.lazyrep.dispatcher.model.TransactionHistory;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
-import io.lazyrep.dispatcher.statement.FenceReferences;
 import io.lazyrep.dispatcher.statement.Identifiers;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.ReadAddresses;
 import io.lazyrep.dispatcher.statement.RowAddressUse;
+import io.lazyrep.dispatcher.statement.TableLockReferences;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -31,12 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Transaction {
   /** What {@code ROLLBACK TO} restores at the dispatcher. */
   public record Savepoint(
-      String name,
-      LocalState localState,
-      int lockCount,
-      int fenceCount,
-      int batchCount,
-      boolean isReadOnly) {}
+      String name, LocalState localState, int lockCount, int batchCount, boolean isReadOnly) {}
 
   /** Where it stands with the replicas. */
   private enum State {
@@ -75,7 +68,6 @@ public final class Transaction {
   private @Nullable Boolean inheritedReadCommitted;
   private boolean hasExternalResult;
   private boolean hasReportedAbort;
-  private boolean isDetachedRead;
   private DispatcherMetrics.@Nullable TransactionOutcome failure;
   private @Nullable TransactionId revealedId;
 
@@ -89,7 +81,7 @@ public final class Transaction {
   private @Nullable SqlError abortError;
 
   public final TransactionHistory history = new TransactionHistory();
-  public final FenceReferences fenceReferences = new FenceReferences();
+  public final TableLockReferences tableLockReferences = new TableLockReferences();
 
   /** The context of its first attempt, which a replay needs too. */
   private @Nullable TransactionStart firstStart;
@@ -102,13 +94,7 @@ public final class Transaction {
 
   public final StatementFreshness statementFreshness = new StatementFreshness();
 
-  /** See {@link TransactionStart#readVersions}. Its detached reads share this map. */
-  private Map<String, Long> detachedReadVersions = new HashMap<>(0);
-
   private boolean hasEffects;
-
-  /** Whether it has run a locking clause or LOCK TABLE, on an engine with READ COMMITTED. */
-  private boolean hasExplicitLock;
 
   /** When its last batch ended, if it has written rows. */
   private OptionalLong writerIdleSinceNanos = OptionalLong.empty();
@@ -248,7 +234,7 @@ public final class Transaction {
 
   /** Whether the client gets READ COMMITTED from an attempt at snapshot isolation. */
   public boolean isOptimistic(SessionContext session) {
-    return !runsAtReadCommitted && (isDetachedRead || isReadCommitted(session));
+    return !runsAtReadCommitted && isReadCommitted(session);
   }
 
   /** Returns whether the next attempt runs at READ COMMITTED, and the last one did not. */
@@ -283,20 +269,6 @@ public final class Transaction {
     hasExternalResult = true;
   }
 
-  /** Returns the transaction for a batch that passes {@link ReadCommitted#isDetachedRead}. */
-  public Transaction createDetachedRead() {
-    hasExternalResult = true;
-    Transaction read = new Transaction();
-    read.isReadCommitted = false;
-    read.isDetachedRead = true;
-    read.detachedReadVersions = detachedReadVersions;
-    return read;
-  }
-
-  public boolean isDetachedRead() {
-    return isDetachedRead;
-  }
-
   /** Whether it refuses all statements until a rollback. */
   public boolean isFailed() {
     return failure != null;
@@ -319,22 +291,6 @@ public final class Transaction {
   /** Whether a commit differs from a rollback. The status of a revealed id must match the reply. */
   public boolean needsCommit() {
     return hasEffects || (isExplicit && revealedId != null);
-  }
-
-  /** Returns its attempt if that is open and holds locks at home or explicit ones, or else null. */
-  public @Nullable Attempt findLockHolder() {
-    return hasEffects
-            && attempt != null
-            && !attempt.isUnderLease()
-            && (attempt.isAtHome() || hasExplicitLock)
-            && !attempt.hasEnded()
-        ? attempt
-        : null;
-  }
-
-  /** See {@code LockUse.mayWait}. {@code includesEarlierBatches} holds for a commit or a replay. */
-  public boolean mayWaitForLocks(boolean includesEarlierBatches) {
-    return runsAtReadCommitted && statementFreshness.needsAllTables(includesEarlierBatches);
   }
 
   /** Whether it has started, and its next batch must fail because the attempt has ended. */
@@ -461,16 +417,8 @@ public final class Transaction {
     lockHolderVersion = Math.max(lockHolderVersion, version);
   }
 
-  public Map<String, Long> getDetachedReadVersions() {
-    return detachedReadVersions;
-  }
-
   public void setHasEffects(boolean value) {
     hasEffects = value;
-  }
-
-  public void markExplicitLock() {
-    hasExplicitLock = true;
   }
 
   /** Whether admission control has counted it as an update. */

@@ -91,7 +91,6 @@ final class FakeAttempt {
   void proceed() {
     if (run == null
         || replica.isEngineStalled
-        || replica.getAppliedVersion() < run.lockUse().releaseVersion()
         || replica.getAppliedVersion() < Math.max(start.requiredVersion(), run.requiredVersion())) {
       return;
     }
@@ -193,8 +192,7 @@ final class FakeAttempt {
   private void complete(Outcome outcome) {
     boolean awaitsVerdict =
         outcome instanceof Outcome.Finished finished
-            && (finished.awaitsVerdict()
-                || ((start.isAtHome() || isUnderLease) && finished.writeset() != null));
+            && (finished.awaitsVerdict() || (isUnderLease && finished.writeset() != null));
     if ((run == null || run.finish()) && !awaitsVerdict) {
       replica.attempts.remove(id);
     }

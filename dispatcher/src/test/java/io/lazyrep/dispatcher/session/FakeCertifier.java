@@ -5,7 +5,6 @@ import io.lazyrep.core.certification.message.Barrier;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.HeldLock;
-import io.lazyrep.core.certification.message.Homing;
 import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.certification.message.SequenceCaches;
 import io.lazyrep.core.certification.message.SessionId;
@@ -35,11 +34,9 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** A certifier group in which writesets conflict when they share a table. */
 final class FakeCertifier implements CertifierClient {
-  Homing homing = Homing.NONE;
   Lease lease = Lease.NONE;
 
   private record Owner(SessionId session, LockName name, boolean shared) {}
@@ -67,11 +64,9 @@ final class FakeCertifier implements CertifierClient {
     this.scheduler = scheduler;
   }
 
-  /** Commits a write of another dispatcher, unless the table is fenced. */
+  /** Commits a write of another dispatcher. */
   void commitForeignWrite(String table) {
-    if (!isFenced(table, null)) {
-      tableVersions.put("public." + table, ++committedVersion);
-    }
+    tableVersions.put("public." + table, ++committedVersion);
   }
 
   void invalidateSequenceCaches() {
@@ -132,7 +127,6 @@ final class FakeCertifier implements CertifierClient {
     return answer(
         () ->
             new Barrier(committedVersion, schemaVersion, Map.copyOf(tableVersions))
-                .withHoming(homing)
                 .withLease(lease),
         callback);
   }
@@ -149,18 +143,12 @@ final class FakeCertifier implements CertifierClient {
                 verdicts.computeIfAbsent(
                     id,
                     key ->
-                        yieldsToHome
-                                && command.writeset().tables().stream()
-                                    .anyMatch(access -> homing.includes(access.table()))
-                            ? createAbort(Verdict.Cause.CONFLICT, "")
-                            : findLeasedTable(command.writeset()).isPresent()
-                                ? createAbort(
-                                    Verdict.Cause.LEASED,
-                                    findLeasedTable(command.writeset()).orElseThrow())
-                                : decide(
-                                    command.writeset(),
-                                    command.session(),
-                                    command.requiredLocks())),
+                        findLeasedTable(command.writeset()).isPresent()
+                            ? createAbort(
+                                Verdict.Cause.LEASED,
+                                findLeasedTable(command.writeset()).orElseThrow())
+                            : decide(
+                                command.writeset(), command.session(), command.requiredLocks())),
             losesVerdicts ? verdict -> {} : callback);
     return () -> {
       reply.cancel();
@@ -247,20 +235,7 @@ final class FakeCertifier implements CertifierClient {
                   false),
           callback);
     }
-    Command.ClaimHome claim = (Command.ClaimHome) command;
-    return answer(
-        () -> {
-          boolean isVacant =
-              homing.replicaId().isEmpty() || homing.replicaId().equals(claim.failedReplicaId());
-          homing =
-              new Homing(
-                  isVacant ? claim.replicaId() : homing.replicaId(),
-                  Stream.concat(homing.tables().stream(), claim.tables().stream())
-                      .distinct()
-                      .toList());
-          return new CommandResult.Done();
-        },
-        callback);
+    throw new UnsupportedOperationException(command.toString());
   }
 
   @Override
@@ -287,9 +262,6 @@ final class FakeCertifier implements CertifierClient {
       return createAbort(Verdict.Cause.LOCK_LOST, "");
     }
     for (TableAccess access : writeset.tables()) {
-      if (isFenced(access.table().replace("public.", ""), session)) {
-        return createAbort(Verdict.Cause.FENCED, access.table());
-      }
       if (tableVersions.getOrDefault(access.table(), 0L) > writeset.snapshotVersion()) {
         return createAbort(Verdict.Cause.CONFLICT, access.table());
       }
@@ -305,14 +277,6 @@ final class FakeCertifier implements CertifierClient {
         .map(TableAccess::table)
         .filter(lease.tables()::contains)
         .findFirst();
-  }
-
-  private boolean isFenced(String table, SessionId writer) {
-    return owners.stream()
-        .anyMatch(
-            owner ->
-                owner.name().equals(new LockName.QualifiedFence("public." + table))
-                    && !owner.session().equals(writer));
   }
 
   private Verdict createAbort(Verdict.Cause cause, String table) {

@@ -104,8 +104,6 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
               Completion.of(outcome, 0),
               getAppliedVersion(),
               0));
-    } else if (request instanceof ReplicaRequest.Settle settle) {
-      attempts.remove(settle.attemptId());
     } else if (request instanceof ReplicaRequest.Cancel cancel) {
       findAttempt(cancel.attemptId()).ifPresent(FakeAttempt::cancel);
     } else if (request instanceof ReplicaRequest.Acknowledge acknowledge) {

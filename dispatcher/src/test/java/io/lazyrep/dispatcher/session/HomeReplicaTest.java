@@ -2,45 +2,30 @@ package io.lazyrep.dispatcher.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.core.certification.message.Homing;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.pgwire.FrontendMessages;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The routing of lock holders to one replica, and READ COMMITTED. */
+/** How transactions get to the home replica. {@link LeaseTest} has the rules of the lease. */
 class HomeReplicaTest {
   private static final String BEGIN_READ_COMMITTED = "BEGIN ISOLATION LEVEL READ COMMITTED";
 
   private final SimulatedCluster cluster =
-      new SimulatedCluster(Map.of(), false, 3, EngineKind.POSTGRES);
+      new SimulatedCluster(Map.of(), true, 3, EngineKind.POSTGRES);
   private final TestClient client = cluster.connect();
   private final TestClient other = cluster.connect();
 
-  @Test
-  void plainWritesClaimNoHome() {
-    assertThat(client.query("BEGIN; UPDATE seats; COMMIT")).endsWith("C:COMMIT Z:I");
-    assertThat(cluster.certifier.homing).isEqualTo(Homing.NONE);
-    assertThat(listStarts()).noneMatch(TransactionStart::isAtHome);
-  }
-
-  @Test
-  void writersOfALockedTableFollowTheLockHolderAndCommitInPlace() {
-    cluster.certifier.homing = new Homing("replica-3", List.of());
-    client.query("BEGIN; SELECT seats FOR UPDATE");
-    assertThat(cluster.certifier.homing.tables()).containsExactly("public.seats");
-    other.query("UPDATE seats");
-    assertThat(cluster.getLastReplica(other))
-        .isSameAs(cluster.replicas.get(2))
-        .isSameAs(cluster.getLastReplica(client));
-    other.query("UPDATE fans");
-    assertThat(cluster.getLastReplica(other)).isNotSameAs(cluster.replicas.get(2));
-    assertThat(cluster.countRequests(ReplicaRequest.Settle.class)).isEqualTo(1);
+  @BeforeEach
+  void analyzePlainReads() {
+    cluster.replicas.forEach(replica -> replica.reportsPlainReads = true);
   }
 
   @ParameterizedTest
@@ -52,20 +37,20 @@ class HomeReplicaTest {
     "BEGIN|SET LOCAL work_mem = 100|UPDATE fans|SELECT seats FOR UPDATE, false",
     "BEGIN|SET LOCAL search_path = tenant|SELECT seats|UPDATE seats, false"
   })
-  void aLockClaimsAllTablesAfterAPossibleChangeOfNameResolution(String script, boolean expected) {
+  void aLockLeasesAllTablesAfterAPossibleChangeOfNameResolution(String script, boolean expected) {
     for (String message : script.split("\\|", -1)) {
       assertThat(client.query(message)).endsWith("Z:T");
     }
-    assertThat(cluster.certifier.homing.includesAny(List.of("tenant.seats"))).isEqualTo(expected);
+    assertThat(cluster.certifier.lease.tables().contains("tenant.seats")).isEqualTo(expected);
   }
 
   @ParameterizedTest
   @CsvSource({"locker, true", "reader, false"})
-  void anExecuteClaimsTablesOnlyIfItsPreparedStatementLocksRows(String name, boolean expected) {
+  void anExecuteLeasesTablesOnlyIfItsPreparedStatementLocksRows(String name, boolean expected) {
     client.query(
         "BEGIN; PREPARE locker AS SELECT seats FOR UPDATE; PREPARE reader AS SELECT seats; EXECUTE "
             + name);
-    assertThat(cluster.certifier.homing.includesAny(List.of("public.seats"))).isEqualTo(expected);
+    assertThat(cluster.certifier.lease.tables().contains("public.seats")).isEqualTo(expected);
   }
 
   @Test
@@ -81,36 +66,22 @@ class HomeReplicaTest {
   }
 
   @Test
-  void aRollbackSucceedsWithoutAQuorum() {
+  void aRollbackWithoutAQuorumReportsThatItsLocksAreUnconfirmed() {
     client.query(BEGIN_READ_COMMITTED + "; UPDATE seats");
     cluster.certifier.hasQuorum = false;
     client.startQuery("ROLLBACK");
     assertThat(client.receiveForMillis(100)).isEmpty();
-    assertThat(client.receiveForMillis(10_000)).isEqualTo("C:ROLLBACK Z:I");
+    assertThat(client.receiveForMillis(10_000)).isEqualTo("E:40001 Z:I");
     assertThat(cluster.countOpenAttempts()).isZero();
   }
 
-  @ParameterizedTest
-  @CsvSource({"READ COMMITTED", "REPEATABLE READ"})
-  void aHoldersRollbackToASavepointWaitsForAllCommits(String level) {
-    client.query(
-        "BEGIN ISOLATION LEVEL " + level + "; SAVEPOINT s; SELECT seats FOR UPDATE; UPDATE seats");
-    FakeReplica home = cluster.getLastReplica(client);
-    home.holdApply();
-    cluster.certifier.commitForeignWrite("fans");
-    client.startQuery("ROLLBACK TO s");
-    assertThat(client.receiveForMillis(100)).isEmpty();
-    home.resumeApply();
-    assertThat(client.awaitReady()).isEqualTo("C:ROLLBACK Z:T");
-  }
-
   @Test
-  void aRollbackSucceedsWhileTheHomeIsSilent() {
+  void aRollbackReportsThatTheHomeIsSilent() {
     client.query(BEGIN_READ_COMMITTED + "; UPDATE seats");
     cluster.getLastReplica(client).reactor.setPaused(true);
     client.startQuery("ROLLBACK");
     assertThat(client.receiveForMillis(100)).isEmpty();
-    assertThat(client.awaitReady()).isEqualTo("C:ROLLBACK Z:I");
+    assertThat(client.awaitReady()).isEqualTo("E:40001 Z:I");
   }
 
   @Test
@@ -135,31 +106,13 @@ class HomeReplicaTest {
   }
 
   @Test
-  void aWritesetThatRanElsewhereRunsAgainAtHome() {
-    client.query("BEGIN; UPDATE seats");
-    cluster.certifier.homing = new Homing("replica-3", List.of("public.seats"));
-    assertThat(client.query("COMMIT")).isEqualTo("C:COMMIT Z:I");
-    assertThat(cluster.getLastReplica(client)).isSameAs(cluster.replicas.get(2));
-    assertThat(cluster.certifier.committedVersion).isEqualTo(1);
-    assertThat(cluster.countOpenAttempts()).isZero();
-  }
-
-  @Test
-  void aWritesetThatCannotRunAgainIsCertifiedWhereItRan() {
-    client.query("BEGIN; SELECT clock now(); UPDATE seats");
-    cluster.certifier.homing = new Homing(findOtherReplicaId(), List.of("public.seats"));
-    assertThat(client.query("COMMIT")).isEqualTo("C:COMMIT Z:I");
-    assertThat(cluster.certifier.submittedIds).hasSize(2).doesNotHaveDuplicates();
-    assertThat(cluster.getCount("moves")).isZero();
-  }
-
-  @Test
   void aLaterLockMakesTheCurrentReplicaTheHome() {
     client.query("BEGIN; SELECT fans");
     cluster.certifier.commitForeignWrite("fans");
     assertThat(client.query("SELECT seats FOR UPDATE")).endsWith("Z:T");
     assertThat(cluster.getCount("moves")).isZero();
-    assertThat(cluster.countRequests(ReplicaRequest.KeepLocks.class)).isEqualTo(1);
+    assertThat(cluster.certifier.lease.homeId())
+        .isEqualTo(cluster.getLastReplica(client).reactor.getNodeId());
   }
 
   @Test
@@ -167,7 +120,7 @@ class HomeReplicaTest {
     client.query("BEGIN; SELECT fans");
     cluster.certifier.commitForeignWrite("fans");
     String homeId = findOtherReplicaId();
-    cluster.certifier.homing = new Homing(homeId, List.of("public.seats"));
+    leaseSeatsTo(homeId);
     assertThat(client.query("SELECT seats FOR UPDATE")).isEqualTo("E:40001 Z:E");
     assertThat(client.lastError.message()).contains("public.seats");
     client.query("ROLLBACK; BEGIN; SELECT fans");
@@ -178,7 +131,7 @@ class HomeReplicaTest {
   void aSavepointDoesNotReviveATransactionWhoseMoveHasFailed() {
     client.query("BEGIN; SELECT fans; SAVEPOINT before_lock");
     cluster.certifier.commitForeignWrite("fans");
-    cluster.certifier.homing = new Homing(findOtherReplicaId(), List.of("public.seats"));
+    leaseSeatsTo(findOtherReplicaId());
     assertThat(client.query("SELECT seats FOR UPDATE")).isEqualTo("E:40001 Z:E");
     assertThat(client.query("ROLLBACK TO before_lock")).isEqualTo("E:40001 Z:E");
     assertThat(cluster.getCount("moves")).isEqualTo(1);
@@ -214,9 +167,9 @@ class HomeReplicaTest {
 
   @Test
   void aReaderThatStartedAtHomeDoesNotFollowTheHome() {
-    cluster.certifier.homing = new Homing("replica-1", List.of("public.seats"));
+    leaseSeatsTo("replica-1");
     client.query("BEGIN; SELECT fans");
-    assertThat(listStarts()).anyMatch(TransactionStart::isAtHome);
+    assertThat(cluster.getLastReplica(client)).isSameAs(cluster.replicas.get(0));
     cluster.certifier.commitForeignWrite("fans");
     announceOtherHome();
     assertThat(client.query("SELECT fans")).endsWith("Z:T");
@@ -225,7 +178,7 @@ class HomeReplicaTest {
 
   @Test
   void aParseStartsNoReplay() {
-    client.query("BEGIN; SELECT seats FOR UPDATE");
+    client.query("BEGIN; SELECT fans");
     announceOtherHome();
     assertThat(
             client.exchange(
@@ -236,15 +189,9 @@ class HomeReplicaTest {
     assertThat(cluster.getCount("moves")).isEqualTo(1);
   }
 
-  @ParameterizedTest
-  @CsvSource({"1000, true", "10000, false"})
-  void conflictsHomeATableOnlyAtARateThatOneReplicaCanRun(int commitCount, boolean isHomed) {
+  @Test
+  void repeatedConflictsLeaseTheirTable() {
     client.query("UPDATE seats");
-    client.query("SELECT fans");
-    for (int index = 0; index < commitCount; index++) {
-      cluster.certifier.commitForeignWrite("fans");
-    }
-    cluster.runForMillis(1000);
     for (int round = 0; round < 12; round++) {
       client.query("BEGIN; UPDATE seats");
       cluster.certifier.commitForeignWrite("seats");
@@ -253,78 +200,16 @@ class HomeReplicaTest {
       cluster.certifier.commitForeignWrite("seats");
       assertThat(other.query("COMMIT")).isEqualTo("E:40001 Z:I");
     }
-    assertThat(cluster.certifier.homing.includes("public.seats")).isEqualTo(isHomed);
+    assertThat(cluster.certifier.lease.tables().contains("public.seats")).isTrue();
   }
 
   @Test
-  void aPausedHomeIsReplaced() {
-    client.query("SELECT seats FOR UPDATE");
-    FakeReplica home = cluster.getLastReplica(client);
-    home.reactor.setPaused(true);
-    assertThat(client.query("BEGIN; SELECT seats FOR UPDATE; UPDATE seats; COMMIT"))
-        .endsWith("C:COMMIT Z:I");
-    assertThat(cluster.certifier.homing.replicaId()).isNotEqualTo(home.reactor.getNodeId());
-  }
-
-  @Test
-  void anOpenLockHolderRestoresItsClaimAtANewLeader() {
-    client.query("BEGIN; SELECT seats FOR UPDATE");
-    Homing homing = cluster.certifier.homing;
-    cluster.runForMillis(5000);
-    cluster.certifier.homing = Homing.NONE;
-    cluster.runForMillis(1100);
-    assertThat(cluster.certifier.homing).isEqualTo(homing);
-    client.query("ROLLBACK");
-    cluster.runForMillis(2100);
-    cluster.certifier.homing = Homing.NONE;
-    cluster.runForMillis(5000);
-    assertThat(cluster.certifier.homing).isEqualTo(Homing.NONE);
-  }
-
-  @Test
-  void aSubmittedWritesetKeepsItsLocksAfterItsClientHasGone() {
+  void aSubmittedWritesetCommitsAfterItsClientHasGone() {
     client.query("BEGIN; SELECT seats FOR UPDATE; UPDATE seats");
     cluster.certifier.beforeCertification = client.connection::onDisconnect;
     client.startQuery("COMMIT");
     assertThat(cluster.countOpenAttempts()).isZero();
-    assertThat(cluster.countRequests(ReplicaRequest.Settle.class)).isEqualTo(1);
-    assertThat(cluster.countRequests(ReplicaRequest.Abort.class)).isZero();
-  }
-
-  @Test
-  void eachStatementAtReadCommittedWaitsForItsOwnBarrier() {
-    client.query(BEGIN_READ_COMMITTED + "; UPDATE seats");
-    cluster.replicas.forEach(FakeReplica::holdApply);
-    cluster.certifier.commitForeignWrite("fans");
-    client.startQuery("SELECT fans");
-    assertThat(client.receiveForMillis(100)).isEmpty();
-    cluster.replicas.forEach(FakeReplica::resumeApply);
-    assertThat(client.awaitReady()).endsWith("Z:T");
-    assertThat(cluster.getCount("moves")).isZero();
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "SELECT venues FOR UPDATE, Z:T",
-    "SELECT fans, Z:T",
-    "SET CONSTRAINTS ALL IMMEDIATE, Z:T",
-    "COMMIT, C:COMMIT Z:I"
-  })
-  void aLaterBatchAtReadCommittedWaitsForAllTables(String statement, String expectedEnd) {
-    client.query("SELECT fans");
-    client.query(BEGIN_READ_COMMITTED + "; UPDATE seats");
-    FakeReplica home = cluster.getLastReplica(client);
-    home.executedStatements.clear();
-    home.holdApply();
-    cluster.certifier.commitForeignWrite("venues");
-
-    client.startQuery(statement);
-
-    assertThat(client.receiveForMillis(100)).isEmpty();
-    assertThat(home.executedStatements).isEmpty();
-    home.resumeApply();
-    String expectedRow = statement.startsWith("SELECT") ? "D:1 " : "";
-    assertThat(client.awaitReady()).doesNotContain("E:").endsWith(expectedRow + expectedEnd);
+    assertThat(cluster.certifier.hasCommittedWrite("seats")).isTrue();
   }
 
   @Test
@@ -337,8 +222,16 @@ class HomeReplicaTest {
         .isEqualTo("E:25001 Z:E");
   }
 
+  private void leaseSeatsTo(String replicaId) {
+    cluster.certifier.nameHome(replicaId);
+    cluster.certifier.setLeasedTables(TableSet.of("public.seats"), TableSet.NONE);
+    cluster.replicas.stream()
+        .filter(replica -> replica.reactor.getNodeId().equals(replicaId))
+        .forEach(replica -> replica.home.epoch = cluster.certifier.lease.epoch());
+  }
+
   private void announceOtherHome() {
-    cluster.certifier.homing = new Homing(findOtherReplicaId(), List.of("public.seats"));
+    leaseSeatsTo(findOtherReplicaId());
     other.query("SELECT fans");
   }
 
@@ -347,8 +240,7 @@ class HomeReplicaTest {
   }
 
   private List<TransactionStart> listStarts() {
-    return cluster.replicas.stream()
-        .flatMap(replica -> replica.requests.stream())
+    return cluster.getLastReplica(client).requests.stream()
         .filter(request -> request instanceof ReplicaRequest.Run run && run.start() != null)
         .map(request -> ((ReplicaRequest.Run) request).start())
         .toList();

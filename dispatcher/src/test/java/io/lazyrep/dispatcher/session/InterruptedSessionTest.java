@@ -144,7 +144,6 @@ class InterruptedSessionTest {
         return false;
       }
       for (String statement : script.statements.split("; ", -1)) {
-        expireHomeClaim();
         boolean hasSavepoint = runQuery("SAVEPOINT autosave");
         if (!hasSavepoint || !runStatement(statement)) {
           acknowledgedTargets.remove(getTarget(statement));
@@ -176,7 +175,6 @@ class InterruptedSessionTest {
       String reply = awaitReply();
       if (reply.equals("G")) {
         for (int count = 0; count < 2; count++) {
-          expireHomeClaim();
           client.writeMessage('d', body -> body.writeByte(1));
         }
         client.write(FrontendMessages::writeCopyDone);
@@ -184,12 +182,6 @@ class InterruptedSessionTest {
       }
       transcript.append('\n').append(text).append(" -> ").append(reply);
       return reply.contains("Z:") && !reply.matches("(.* )?E:.*");
-    }
-
-    private void expireHomeClaim() {
-      if (!cluster.certifier.homing.replicaId().isEmpty()) {
-        cluster.runForMillis(1100);
-      }
     }
 
     private String awaitReply() {

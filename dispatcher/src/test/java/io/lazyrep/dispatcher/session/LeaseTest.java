@@ -23,7 +23,7 @@ class LeaseTest {
   private static final TableSet SEATS = TableSet.of("public.seats");
 
   private final SimulatedCluster cluster =
-      new SimulatedCluster(Map.of("dispatcher.home_lease", "true"), true, 3, EngineKind.POSTGRES);
+      new SimulatedCluster(Map.of(), true, 3, EngineKind.POSTGRES);
   private final FakeCertifier certifier = cluster.certifier;
   private final TestClient client = cluster.connect();
   private final TestClient other = cluster.connect();
@@ -272,7 +272,7 @@ class LeaseTest {
   }
 
   @Test
-  void runsTruncateAtHomeWithALeaseAndNoFence() {
+  void runsTruncateAtHomeWithALease() {
     assertThat(client.query("BEGIN; TRUNCATE seats")).endsWith("Z:T");
 
     assertThat(certifier.lease.tables()).isEqualTo(SEATS);
@@ -309,13 +309,17 @@ class LeaseTest {
   }
 
   @Test
-  void refusesALockOfASessionWithAnotherFixedReplica() {
+  void runsOnlyWorkThatNeedsTheLeaseAwayFromTheSelectedReplica() {
     leaseSeats();
     client.query("SET lazyrep.replica = 'replica-3'");
 
     assertThat(client.query("UPDATE orders")).isEqualTo("C:UPDATE Z:I");
-    assertThat(client.query(LOCK_SEAT)).isEqualTo("E:0A000 Z:I");
-    assertThat(client.query("BEGIN; UPDATE seats")).endsWith("E:0A000 Z:E");
+    assertThat(cluster.getLastReplica(client)).isSameAs(cluster.replicas.get(2));
+    assertThat(client.query(LOCK_SEAT)).isEqualTo("D:1 Z:I");
+    assertThat(cluster.getLastReplica(client)).isSameAs(getHome());
+    assertThat(client.query("BEGIN; SELECT fans")).endsWith("Z:T");
+    assertThat(client.query("UPDATE seats; COMMIT")).isEqualTo("C:UPDATE C:COMMIT Z:I");
+    assertThat(cluster.getLastReplica(client)).isSameAs(getHome());
   }
 
   @Test

@@ -3,7 +3,6 @@ package io.lazyrep.dispatcher.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -93,34 +92,8 @@ class LockTest {
   }
 
   @Test
-  void aLongWaitForAFenceIsNoDeadlock() {
-    owner.query("BEGIN; TRUNCATE seats");
-    owner.startQuery("SELECT sleep");
-    other.query("BEGIN; SELECT events");
-    other.startQuery("TRUNCATE seats");
-    assertThat(other.receiveForMillis(20_000)).isEmpty();
-    owner.connection.onDisconnect();
-    assertThat(other.awaitReady()).isEqualTo("C:TRUNCATE Z:T");
-  }
-
-  @Test
-  void breaksACycleOfAnAdvisoryLockAndAFencedCommit() {
-    other.query("BEGIN; SELECT transaction_lock 1; UPDATE seats");
-    owner.query("BEGIN; TRUNCATE seats");
-    owner.startQuery("SELECT transaction_lock 1");
-    other.startQuery("COMMIT");
-    assertThat(other.receiveForMillis(4000)).isEmpty();
-    assertThat(other.receiveForMillis(4000)).isEqualTo("C:COMMIT Z:I");
-  }
-
-  @Test
   void breaksADeadlockOfAdvisoryLocks() {
     assertOneDeadlockVictim("SELECT transaction_lock 1", "SELECT transaction_lock 2");
-  }
-
-  @Test
-  void breaksADeadlockOfFences() {
-    assertOneDeadlockVictim("TRUNCATE a", "TRUNCATE b");
   }
 
   @ParameterizedTest
@@ -166,7 +139,7 @@ class LockTest {
   }
 
   @Test
-  void aFencedAutocommitWriterWaitsAndThenCommits() {
+  void aWriterOfALockedTableWaitsAndThenCommits() {
     owner.query("BEGIN; TRUNCATE seats");
     other.startQuery("UPDATE seats");
     assertThat(other.receiveForMillis(1000)).isEmpty();
@@ -175,22 +148,7 @@ class LockTest {
   }
 
   @Test
-  void aFencedCommitWaitsForTheOutcomeOfTheOwner() {
-    Map.of("ROLLBACK", "C:COMMIT Z:I", "COMMIT", "E:40001 Z:I")
-        .forEach(
-            (ending, expected) -> {
-              other.query("BEGIN; SELECT seats; UPDATE seats");
-              owner.query("BEGIN; TRUNCATE seats");
-              other.startQuery("COMMIT");
-              assertThat(other.receiveForMillis(1000)).isEmpty();
-              owner.query(ending);
-              assertThat(other.awaitReady()).isEqualTo(expected);
-            });
-    assertThat(cluster.certifier.submittedIds).doesNotHaveDuplicates();
-  }
-
-  @Test
-  void aFencedCommitCanBeCancelled() {
+  void aWriterOfALockedTableCanBeCancelled() {
     owner.query("BEGIN; TRUNCATE seats");
     other.startQuery("UPDATE seats");
     cluster.runForMillis(100);
@@ -200,14 +158,14 @@ class LockTest {
   }
 
   @Test
-  void anIdleOwnerLosesItsFence() {
+  void anIdleOwnerLosesABriefLease() {
     owner.query("BEGIN; TRUNCATE seats");
     assertThat(other.query("UPDATE seats")).isEqualTo("C:UPDATE Z:I");
     assertThat(owner.query("COMMIT")).isEqualTo("E:40001 Z:I");
   }
 
   @Test
-  void aLaterStatementWaitsForTheVersionOfItsFence() {
+  void aLaterStatementWaitsForTheVersionOfItsLockedTable() {
     owner.query("BEGIN; SELECT events");
     cluster.replicas.forEach(FakeReplica::holdApply);
     other.query("UPDATE seats");
@@ -218,11 +176,15 @@ class LockTest {
   }
 
   @Test
-  void aStatementThatKeepsLosingFencesItsTables() {
+  void aStatementThatKeepsLosingLeasesItsTables() {
     for (String table : List.of("bulk", "seats")) {
-      cluster.certifier.beforeCertification = () -> cluster.certifier.commitForeignWrite(table);
+      cluster.certifier.beforeCertification =
+          () -> {
+            if (!cluster.certifier.lease.tables().contains("public." + table)) {
+              cluster.certifier.commitForeignWrite(table);
+            }
+          };
       assertThat(owner.query("UPDATE " + table)).isEqualTo("C:UPDATE Z:I");
-      assertThat(cluster.certifier.getLockCount()).isZero();
     }
   }
 

@@ -144,7 +144,7 @@ class TransactionControlTest {
   @Test
   void aPinnedSessionStaysOnItsReplicaAndEndsWithIt() {
     assertThat(client.query("CREATE TEMP; UPDATE seats")).isEqualTo("C:CREATE C:UPDATE Z:I");
-    assertThat(cluster.countRequests(ReplicaRequest.Resolve.class)).isEqualTo(1);
+    assertThat(cluster.countOpenAttempts()).isZero();
     FakeReplica pinned = cluster.getLastReplica(client);
     for (int index = 0; index < 5; index++) {
       client.query("SELECT seats");

@@ -44,14 +44,6 @@ class TransactionReplayTest {
   }
 
   @Test
-  void aRefusedTableLockTakesNoSnapshot() {
-    other.query("BEGIN; TRUNCATE seats");
-    assertThat(client.query("BEGIN; SAVEPOINT s; LOCK seats NOWAIT")).endsWith("E:55P03 Z:E");
-    other.query("COMMIT");
-    assertThat(client.query("ROLLBACK TO s; LOCK seats NOWAIT; SELECT seats")).endsWith("D:1 Z:T");
-  }
-
-  @Test
   void aTableLockRenewsTheSnapshotIfTheEarlierResultsAreEqual() {
     client.query("BEGIN; UPDATE events");
     other.query("UPDATE seats");
@@ -75,13 +67,6 @@ class TransactionReplayTest {
     client.query("LOCK seats");
     assertThat(client.queryValue("SELECT seats")).isEqualTo("0");
     assertThat(cluster.countOpenAttempts()).isOne();
-  }
-
-  @Test
-  void aTableLockThatAWriterHasPassedAbortsTheFirstQuery() {
-    client.query("BEGIN; LOCK seats");
-    other.query("UPDATE seats");
-    assertThat(client.query("SELECT seats")).isEqualTo("E:40001 Z:E");
   }
 
   @Test

@@ -25,8 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What the clients of two dispatchers get under the home's lease. */
 class LeaseRoutingTest {
   @RegisterExtension
-  static final SharedClusters CLUSTERS =
-      new SharedClusters(builder -> builder.certifiers(1).set("dispatcher.home_lease", true));
+  static final SharedClusters CLUSTERS = new SharedClusters(builder -> builder.certifiers(1));
 
   private static final String LOCK_STOCK = "SELECT sold FROM stock WHERE id = 1 FOR UPDATE";
   private static final String SELL = "UPDATE stock SET sold = sold + 1 WHERE id = 1";

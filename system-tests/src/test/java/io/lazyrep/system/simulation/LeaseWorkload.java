@@ -21,7 +21,7 @@ import java.util.function.Consumer;
  * isolation levels. Periods without READ COMMITTED let the leases expire.
  */
 final class LeaseWorkload implements Scenario.Workload {
-  static final Map<String, String> SETTINGS = Map.of("dispatcher.home_lease", "true");
+  static final Map<String, String> SETTINGS = Map.of();
 
   private static final String READ_COMMITTED = "BEGIN ISOLATION LEVEL READ COMMITTED";
   private static final String SNAPSHOT_ISOLATION = "BEGIN";

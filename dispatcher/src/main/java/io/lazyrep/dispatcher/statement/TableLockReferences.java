@@ -13,10 +13,10 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adapts the {@link FenceRequest}s of one transaction to what a replica cannot look up before a
+ * Adapts the {@link TableLockRequest}s of one transaction to what a replica cannot look up before a
  * batch runs: the tables that the transaction has created, and the batch's own search path.
  */
-public final class FenceReferences {
+public final class TableLockReferences {
   private static final int MAX_TOKENS = 200;
   private static final int MAX_CREATED_NAMES = 10_000;
   private static final Pattern RESOLUTION_CHANGE =
@@ -25,9 +25,9 @@ public final class FenceReferences {
 
   private final Set<String> createdNames = new HashSet<>(0);
 
-  /** Returns the tables to fence for {@code statements}, the next batch of the transaction. */
-  public List<TableReference> addBatch(List<ParsedStatement> statements, boolean hasFences) {
-    if (!hasFences) {
+  /** Returns the tables to lease for {@code statements}, the next batch of the transaction. */
+  public List<TableReference> addBatch(List<ParsedStatement> statements, boolean hasTableLocks) {
+    if (!hasTableLocks) {
       statements.forEach(this::recordCreation);
       return List.of();
     }
@@ -36,7 +36,7 @@ public final class FenceReferences {
     for (ParsedStatement statement : statements) {
       searchPath = updateSearchPath(statement, searchPath);
       recordCreation(statement);
-      for (TableReference reference : statement.fences().tables()) {
+      for (TableReference reference : statement.tableLocks().tables()) {
         if (reference.schemas() != null) {
           references.add(reference);
         } else if (!createdNames.contains(reference.name())) {

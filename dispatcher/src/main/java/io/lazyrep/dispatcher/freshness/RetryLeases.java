@@ -3,10 +3,10 @@ package io.lazyrep.dispatcher.freshness;
 import java.util.List;
 
 /**
- * The fences that a client's own retry takes before its snapshot. Without them, readers would
+ * The tables that a client's own retry leases before its snapshot. Without them, readers would
  * starve a {@code LOCK TABLE} that is in a routine, or that cannot renew its snapshot.
  */
-public final class RetryFences {
+public final class RetryLeases {
   private static final long RETRY_TIMEOUT_NANOS = 60_000_000_000L;
 
   private List<String> tables = List.of();

@@ -16,7 +16,7 @@ import java.util.Set;
  *
  * @param waits false for {@code NOWAIT}
  */
-public record FenceRequest(Set<TableReference> tables, boolean waits, Purpose purpose) {
+public record TableLockRequest(Set<TableReference> tables, boolean waits, Purpose purpose) {
   /** Decides which writers of a partition tree the statement conflicts with. */
   public enum Purpose {
     TRUNCATE,
@@ -26,35 +26,32 @@ public record FenceRequest(Set<TableReference> tables, boolean waits, Purpose pu
     OTHER
   }
 
-  public static final FenceRequest NONE = new FenceRequest(Set.of(), true, Purpose.OTHER);
-
-  /** Suffices for {@code COPY BINARY database.schema.table}. */
-  private static final int MAX_COPY_TOKENS = 8;
+  public static final TableLockRequest NONE = new TableLockRequest(Set.of(), true, Purpose.OTHER);
 
   private static final int MAX_BLOCK_TOKENS = 10_000;
 
   /** The words after which a statement can start in PL/pgSQL. */
   private static final Set<String> BLOCK_WORDS = Set.of("begin", "then", "else", "loop");
 
-  static FenceRequest parse(StatementKind kind, List<Token> tokens) {
+  static TableLockRequest parse(StatementKind kind, List<Token> tokens) {
     if (kind != StatementKind.PROCEDURAL || !tokens.get(0).isWord("do")) {
       return parseStatement(kind, tokens);
     }
     return tokens.stream()
         .filter(token -> token.type() == Token.Type.STRING)
         .map(body -> parseBlock(SqlLexer.tokenize(body.value(), MAX_BLOCK_TOKENS)))
-        .reduce(NONE, FenceRequest::merge);
+        .reduce(NONE, TableLockRequest::merge);
   }
 
-  /** Returns the fences of the static statements in the body of a {@code DO} block. */
-  private static FenceRequest parseBlock(List<Token> tokens) {
-    FenceRequest fences = NONE;
+  /** Returns the table locks of the static statements in the body of a {@code DO} block. */
+  private static TableLockRequest parseBlock(List<Token> tokens) {
+    TableLockRequest tableLocks = NONE;
     int start = 0;
     for (int index = 0; index < tokens.size(); index++) {
       Token token = tokens.get(index);
       if (token.isSymbol(";")) {
         List<Token> statement = tokens.subList(start, index);
-        fences = fences.merge(parseStatement(StatementKind.classify(statement), statement));
+        tableLocks = tableLocks.merge(parseStatement(StatementKind.classify(statement), statement));
       }
       if (token.isSymbol(";")
           || (token.type() == Token.Type.WORD && BLOCK_WORDS.contains(token.value()))) {
@@ -62,10 +59,10 @@ public record FenceRequest(Set<TableReference> tables, boolean waits, Purpose pu
       }
     }
     // The block may skip a statement with NOWAIT, or catch its error.
-    return new FenceRequest(fences.tables, true, fences.purpose);
+    return new TableLockRequest(tableLocks.tables, true, tableLocks.purpose);
   }
 
-  private static FenceRequest parseStatement(StatementKind kind, List<Token> tokens) {
+  private static TableLockRequest parseStatement(StatementKind kind, List<Token> tokens) {
     if (kind != StatementKind.DDL && kind != StatementKind.TRUNCATE && kind != StatementKind.LOCK) {
       return NONE;
     }
@@ -109,21 +106,7 @@ public record FenceRequest(Set<TableReference> tables, boolean waits, Purpose pu
         cursor.readToken();
       }
     }
-    return new FenceRequest(Set.copyOf(tables), !cursor.skipPast("nowait"), purpose);
-  }
-
-  /** Returns the table that {@code statement} fills, if it is a {@code COPY FROM}. */
-  public static List<TableReference> listCopyTargets(ParsedStatement statement) {
-    if (statement.kind() != StatementKind.COPY_IN) {
-      return List.of();
-    }
-    CommandCursor cursor =
-        new CommandCursor(SqlLexer.tokenize(statement.statement().text(), MAX_COPY_TOKENS));
-    cursor.accept("copy");
-    cursor.accept("binary");
-    Set<TableReference> tables = new HashSet<>();
-    addTable(cursor, tables);
-    return List.copyOf(tables);
+    return new TableLockRequest(Set.copyOf(tables), !cursor.skipPast("nowait"), purpose);
   }
 
   /** Whether {@code statement} is a {@code LOCK TABLE} in the mode that excludes readers. */
@@ -137,13 +120,13 @@ public record FenceRequest(Set<TableReference> tables, boolean waits, Purpose pu
   }
 
   /** Returns a request for the tables of both. */
-  public FenceRequest merge(FenceRequest other) {
+  public TableLockRequest merge(TableLockRequest other) {
     if (other.tables.isEmpty()) {
       return this;
     }
     Set<TableReference> union = new HashSet<>(tables);
     union.addAll(other.tables);
-    return new FenceRequest(
+    return new TableLockRequest(
         union,
         waits && other.waits,
         tables.isEmpty() || purpose == other.purpose ? other.purpose : Purpose.OTHER);

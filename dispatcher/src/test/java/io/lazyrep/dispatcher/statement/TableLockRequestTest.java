@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TableReference;
-import io.lazyrep.dispatcher.statement.FenceRequest.Purpose;
+import io.lazyrep.dispatcher.statement.TableLockRequest.Purpose;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
-class FenceRequestTest {
+class TableLockRequestTest {
   @Test
   void findsTheTablesThatAStatementNeedsAlone() {
     Map.of(
@@ -64,8 +64,8 @@ class FenceRequestTest {
         .isEqualTo(createRequest(Set.of("a", "d"), true, Purpose.OTHER));
   }
 
-  private static FenceRequest createRequest(Set<String> names, boolean waits, Purpose purpose) {
-    return new FenceRequest(
+  private static TableLockRequest createRequest(Set<String> names, boolean waits, Purpose purpose) {
+    return new TableLockRequest(
         names.stream()
             .map(name -> name.split("\\.", -1))
             .map(
@@ -78,7 +78,7 @@ class FenceRequestTest {
         purpose);
   }
 
-  private static FenceRequest parse(String text) {
-    return ParsedStatement.parse(Statement.of(text)).fences();
+  private static TableLockRequest parse(String text) {
+    return ParsedStatement.parse(Statement.of(text)).tableLocks();
   }
 }
