@@ -9,6 +9,7 @@ import io.lazyrep.cli.local.LocalCluster;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
+import io.lazyrep.core.lease.TableSet;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -66,6 +67,13 @@ final class StatusCommand implements Callable<Integer> {
                 : " (partial: without " + String.join(", ", missingIds) + ")");
   }
 
+  private static String formatLeasedTable(ClusterStatus.LeasedTable table) {
+    return "  leases "
+        + (table.name().equals(TableSet.ALL_NAME) ? "all tables" : table.name())
+        + (table.isBrief() ? " briefly" : "")
+        + (table.cause().isEmpty() ? "" : " for: " + table.cause());
+  }
+
   private static String formatTable(ClusterStatus status) {
     ClusterTraffic traffic = ClusterTraffic.sum(status);
     ClusterHealth health = ClusterHealth.assess(status, traffic);
@@ -77,12 +85,17 @@ final class StatusCommand implements Callable<Integer> {
     lines.add(
         "committed version: "
             + Objects.toString(status.committedVersion(), "unknown (no certifier quorum)"));
+    if (status.lease().epoch() > 0) {
+      lines.add("home: %s, epoch %d".formatted(status.lease().homeId(), status.lease().epoch()));
+      status.listLeasedTables().forEach(table -> lines.add(formatLeasedTable(table)));
+    }
     lines.add(ROW_FORMAT.formatted("NODE", "STATE", "PID", "HTTP", "VERSION", "DETAIL"));
     for (ClusterStatus.Node node : status.nodes()) {
       NodeConfig config = node.config();
       List<String> details =
           Stream.of(
                   node.status().isLeader() ? "leader" : "",
+                  status.isHome(node) ? "home" : "",
                   config.role() == Role.DISPATCHER ? "SQL port " + config.sqlPort() : "",
                   node.status().detail())
               .filter(detail -> !detail.isEmpty())

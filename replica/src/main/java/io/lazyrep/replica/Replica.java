@@ -6,6 +6,7 @@ import io.lazyrep.core.certification.client.RemoteCertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
+import io.lazyrep.core.lease.HomeStatus;
 import io.lazyrep.core.storage.DiskMonitor;
 import io.lazyrep.core.storage.WorkerThread;
 import io.lazyrep.replica.activity.SessionDirectory;
@@ -90,6 +91,11 @@ public final class Replica implements RunningNode {
   @Override
   public NodeStatus getStatus() {
     return agent.getStatus();
+  }
+
+  @Override
+  public HomeStatus getHomeStatus() {
+    return agent.getHomeRole().getStatus();
   }
 
   @Override

@@ -237,6 +237,7 @@ public final class ReplicaAgent {
   private void onHistoryChange() {
     onEngineFailure(
         new EngineUnavailableException("the certifiers continue after an accepted data loss"));
+    homeRole.forgetEpochs();
     committedVersion = 0;
     schemaVersion = 0;
   }

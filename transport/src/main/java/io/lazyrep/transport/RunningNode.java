@@ -2,12 +2,18 @@ package io.lazyrep.transport;
 
 import io.lazyrep.core.admin.NodeStatus;
 import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.lease.HomeStatus;
 import java.time.Duration;
 
 /** A started certifier, replica or dispatcher. */
 public interface RunningNode extends AutoCloseable {
   /** May be called from any thread, and does not block. */
   NodeStatus getStatus();
+
+  /** May be called from any thread, and does not block. */
+  default HomeStatus getHomeStatus() {
+    return HomeStatus.NONE;
+  }
 
   /** Follows a change of the replicas or dispatchers. Called outside the event loops. */
   default void updateCluster(ClusterConfig cluster) {}

@@ -7,6 +7,7 @@ import io.lazyrep.core.backup.ImageClient;
 import io.lazyrep.core.backup.ImageResponse;
 import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.client.RemoteCertifierClient;
+import io.lazyrep.core.certification.message.Barrier;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.config.ClusterConfig;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -50,15 +52,20 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Runs a barrier, which only a certifier quorum can answer. */
   public CompletableFuture<Long> requestCommittedVersion() {
-    CompletableFuture<Long> version = new CompletableFuture<>();
+    return requestBarrier(Barrier::committedVersion);
+  }
+
+  /** Returns a future of {@code selector}'s part of a barrier, which needs a certifier quorum. */
+  public <T> CompletableFuture<T> requestBarrier(Function<Barrier, T> selector) {
+    CompletableFuture<T> result = new CompletableFuture<>();
     runUntilDone(
-        version,
+        result,
         () -> {
           CertifierClient certifier = new RemoteCertifierClient(reactor, cluster);
-          certifier.requestBarrier(0, barrier -> version.complete(barrier.committedVersion()));
+          certifier.requestBarrier(0, barrier -> result.complete(selector.apply(barrier)));
           return certifier::close;
         });
-    return version;
+    return result;
   }
 
   /** Logs {@code command} with a certifier quorum, at least once. */

@@ -2,25 +2,38 @@ package io.lazyrep.cli.admin;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lazyrep.core.admin.NodeStatus;
+import io.lazyrep.core.certification.message.Barrier;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
+import io.lazyrep.core.lease.Lease;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state of every node at about one instant.
  *
  * @param committedVersion null without a certifier quorum
+ * @param lease as logged; {@link Lease#NONE} without a quorum, and before the first home
  */
-public record ClusterStatus(@Nullable Long committedVersion, List<Node> nodes) {
+public record ClusterStatus(@Nullable Long committedVersion, Lease lease, List<Node> nodes) {
+  /**
+   * One table of the lease.
+   *
+   * @param cause as in {@code HomeStatus}; empty if the home has reported none
+   */
+  public record LeasedTable(String name, boolean isBrief, String cause) {}
+
   /** Whether a node serves. */
   public enum State {
     UP,
@@ -83,10 +96,10 @@ public record ClusterStatus(@Nullable Long committedVersion, List<Node> nodes) {
         expected.add(report);
       }
     }
-    CompletableFuture<Long> committedVersion = client.requestCommittedVersion();
+    CompletableFuture<Barrier> barrier = client.requestBarrier(Function.identity());
     List<NodeConfig> certifiers = cluster.getNodes(Role.CERTIFIER);
     if (certifiers.stream().filter(isExpected).count() > certifiers.size() / 2) {
-      expected.add(committedVersion);
+      expected.add(barrier);
     }
     client.waitForReplies(timeout, expected);
     List<Node> nodes = new ArrayList<>();
@@ -96,7 +109,34 @@ public record ClusterStatus(@Nullable Long committedVersion, List<Node> nodes) {
                 Polling.takeResult(report)
                     .map(value -> Node.fromReport(node, value))
                     .orElseGet(() -> Node.createUnreachable(node, "no reply", null, null))));
-    return new ClusterStatus(Polling.takeResult(committedVersion).orElse(null), nodes);
+    Optional<Barrier> logged = Polling.takeResult(barrier);
+    return new ClusterStatus(
+        logged.map(Barrier::committedVersion).orElse(null),
+        logged.map(Barrier::lease).orElse(Lease.NONE),
+        nodes);
+  }
+
+  /** Whether the log names {@code node} as the home. */
+  public boolean isHome(Node node) {
+    return node.config().id().equals(lease.homeId());
+  }
+
+  public List<LeasedTable> listLeasedTables() {
+    Map<String, String> causesByTable =
+        nodes.stream()
+            .filter(this::isHome)
+            .flatMap(node -> Stream.ofNullable(node.report()))
+            .map(report -> report.home().causesByTable())
+            .findAny()
+            .orElse(Map.of());
+    return lease.tables().names().stream()
+        .map(
+            table ->
+                new LeasedTable(
+                    table,
+                    lease.briefTables().names().contains(table),
+                    causesByTable.getOrDefault(table, "")))
+        .toList();
   }
 
   public Node getNode(String nodeId) {

@@ -1,6 +1,7 @@
 package io.lazyrep.cli.admin;
 
 import io.lazyrep.core.admin.NodeStatus;
+import io.lazyrep.core.lease.HomeStatus;
 import io.lazyrep.core.runtime.Protocol;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param traffic of a dispatcher
  */
 public record NodeReport(
-    NodeStatus status, long pid, String release, Storage storage, @Nullable Traffic traffic) {
+    NodeStatus status,
+    long pid,
+    String release,
+    Storage storage,
+    @Nullable Traffic traffic,
+    HomeStatus home) {
   public static final Protocol<Request, NodeReport> PROTOCOL =
       new Protocol<>("node-status", Request.class, NodeReport.class);
 

@@ -21,6 +21,7 @@ public final class StatusJson {
     root.put("health", health.getLevel());
     health.listProblems().forEach(root.putArray("problems")::add);
     root.put("committed_version", status.committedVersion());
+    writeHome(status, root);
     ArrayNode nodes = root.putArray("nodes");
     status.nodes().forEach(node -> writeNode(node, nodes.addObject()));
     traffic.missingIds().forEach(root.putArray("missing_dispatchers")::add);
@@ -41,6 +42,25 @@ public final class StatusJson {
       }
     }
     return root;
+  }
+
+  private static void writeHome(ClusterStatus status, ObjectNode root) {
+    if (status.lease().epoch() == 0) {
+      root.putNull("home");
+      return;
+    }
+    ArrayNode tables =
+        root.putObject("home")
+            .put("id", status.lease().homeId())
+            .put("epoch", status.lease().epoch())
+            .putArray("leased_tables");
+    for (ClusterStatus.LeasedTable table : status.listLeasedTables()) {
+      tables
+          .addObject()
+          .put("table", table.name())
+          .put("brief", table.isBrief())
+          .put("statement", table.cause());
+    }
   }
 
   private static void writeNode(ClusterStatus.Node node, ObjectNode json) {

@@ -228,7 +228,9 @@ public final class LocalCluster {
     ClusterStatus status =
         ClusterStatus.collect(client, timeout, node -> canReply(getNode(node.id())));
     return new ClusterStatus(
-        status.committedVersion(), status.nodes().stream().map(this::addProcessIds).toList());
+        status.committedVersion(),
+        status.lease(),
+        status.nodes().stream().map(this::addProcessIds).toList());
   }
 
   static boolean canReply(LocalNode node) {

@@ -13,6 +13,7 @@ import io.lazyrep.core.admin.NodeStatus;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
+import io.lazyrep.core.lease.HomeStatus;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.transport.NettyTransport;
 import io.lazyrep.transport.NodeContext;
@@ -131,15 +132,16 @@ public final class NodeServer {
                         ProcessHandle.current().pid(),
                         release,
                         NodeMetrics.readStorage(metrics),
-                        traffic == null ? null : traffic.summarize(reactor.getNanoTime()))));
+                        traffic == null ? null : traffic.summarize(reactor.getNanoTime()),
+                        getHomeStatus())));
   }
 
   private HttpEndpoint serveHttp(StatusSampler sampler, Optional<NodeCertificate> certificate)
       throws IOException {
     Map<String, Route> routes = new HashMap<>();
-    routes.put(
-        "/metrics",
-        Route.of(() -> new Response(200, "text/plain; version=0.0.4", metrics.scrape())));
+    HomeMetrics homeMetrics =
+        node.role() == Role.REPLICA ? new HomeMetrics(metrics, this::getHomeStatus) : null;
+    routes.put("/metrics", Route.of(() -> createMetricsResponse(homeMetrics)));
     routes.put("/health", Route.of(() -> createHealthResponse(NodeStatus::detail)));
     StatusPage.addRoutes(routes, sampler);
     boolean isTlsRequired = certificate.isPresent() && cluster.get(TlsSettings.REQUIRED);
@@ -158,6 +160,18 @@ public final class NodeServer {
     }
     RunningNode current = role;
     return current == null ? STARTING : current.getStatus();
+  }
+
+  private HomeStatus getHomeStatus() {
+    RunningNode current = role;
+    return current == null ? HomeStatus.NONE : current.getHomeStatus();
+  }
+
+  private Response createMetricsResponse(@Nullable HomeMetrics homeMetrics) {
+    if (homeMetrics != null) {
+      homeMetrics.updateLeasedTables();
+    }
+    return new Response(200, "text/plain; version=0.0.4", metrics.scrape());
   }
 
   private Response createHealthResponse(Function<NodeStatus, String> describer) {

@@ -145,6 +145,15 @@ function renderConflicts({ conflicts, history }) {
   fillTable("conflicts", rows.length > 0 ? rows : [[[createElement("td", "None")], []]]);
 }
 
+function renderLeases(home) {
+  setText("home", home === null ? "Leased tables" : `Leased tables of the home ${home.id}, epoch ${home.epoch}`);
+  const rows = (home?.leased_tables ?? []).map(({ table, brief, statement }) => [
+    [createElement("td", `${table === "*" ? "All tables" : table}${brief ? " (brief)" : ""}`), createElement("td", statement || "–")],
+    [],
+  ]);
+  fillTable("leases", rows.length > 0 ? rows : [[[createElement("td", "None")], []]]);
+}
+
 function renderNodes(nodes) {
   const selectNodes = (role) => nodes.filter((node) => node.role === role);
   // committed_version is sampled a round trip later than the nodes, which would add a false lag.
@@ -166,6 +175,7 @@ function renderStatus(status) {
   renderHeader(status.health, `${HEADLINES[status.health]}: ${upCount} of ${status.nodes.length} nodes are up`, status.problems, []);
   renderTraffic(status);
   renderConflicts(status);
+  renderLeases(status.home);
   renderNodes(status.nodes);
 }
 

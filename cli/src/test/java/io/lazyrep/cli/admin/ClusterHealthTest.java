@@ -2,6 +2,7 @@ package io.lazyrep.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.core.lease.Lease;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,6 @@ class ClusterHealthTest {
         new Traffic.Interval(new Traffic.Rates(commitRate, 0, 0, 0, 0, errorRate), 0, 0, Map.of());
     var traffic =
         new ClusterTraffic(List.of(new ClusterTraffic.Sum(interval, false)), List.of(), List.of());
-    return ClusterHealth.assess(new ClusterStatus(1L, List.of()), traffic).warnings();
+    return ClusterHealth.assess(new ClusterStatus(1L, Lease.NONE, List.of()), traffic).warnings();
   }
 }

@@ -174,7 +174,8 @@ final class AgentAttempt implements TransactionListener {
       return;
     }
     holdBack = lease::withdrawRequest;
-    lease.admitRequest(Objects.requireNonNull(run.home()), isCopying, () -> runInEngine(run));
+    lease.admitRequest(
+        Objects.requireNonNull(run.home()), run.operations(), isCopying, () -> runInEngine(run));
   }
 
   /** A commit at snapshot isolation can have the version of an earlier barrier. */
@@ -583,9 +584,11 @@ final class AgentAttempt implements TransactionListener {
       boolean keepsLocks = isAtHome && finished.writeset() != null;
       return isResolving || !(finished.awaitsVerdict() || keepsLocks);
     }
+    if (outcome instanceof Outcome.LeaseRefused refused) {
+      return refused.reason() != Outcome.LeaseRefused.Reason.OUTDATED_ANALYSIS;
+    }
     return isFinishing
         || outcome instanceof Outcome.Aborted
-        || outcome instanceof Outcome.LeaseRefused
         || outcome instanceof Outcome.SessionLost;
   }
 

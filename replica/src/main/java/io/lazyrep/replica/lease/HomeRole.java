@@ -3,6 +3,7 @@ package io.lazyrep.replica.lease;
 import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
+import io.lazyrep.core.lease.HomeStatus;
 import io.lazyrep.core.lease.Lease;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
@@ -29,7 +30,7 @@ public final class HomeRole {
   /** The commands in flight, by their previous epoch. */
   private final Map<Long, CompletableFuture<Lease>> namings = new LinkedHashMap<>();
 
-  private @Nullable HomeEpoch lastEpoch;
+  private volatile @Nullable HomeEpoch lastEpoch;
 
   public HomeRole(
       String replicaId,
@@ -41,6 +42,12 @@ public final class HomeRole {
     services =
         new HomeServices(
             scheduler, certifier, appliedVersion, schemaVersion, new TableDrains(scheduler));
+  }
+
+  /** May be called from any thread. */
+  public HomeStatus getStatus() {
+    HomeEpoch epoch = lastEpoch;
+    return epoch == null ? HomeStatus.NONE : epoch.getGrants().getStatus();
   }
 
   public TableDrains getDrains() {
@@ -92,6 +99,13 @@ public final class HomeRole {
     if (lastEpoch != null) {
       lastEpoch.end(reason);
     }
+  }
+
+  /** Follows an accepted data loss, after which the log can continue with a lower epoch. */
+  public void forgetEpochs() {
+    endEpoch("the certifiers continue after an accepted data loss");
+    lastEpoch = null;
+    namings.clear();
   }
 
   /** Creates the part of an attempt that runs under the lease of {@code epoch}. */

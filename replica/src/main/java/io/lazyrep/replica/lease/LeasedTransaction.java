@@ -2,6 +2,7 @@ package io.lazyrep.replica.lease;
 
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.Verdict;
+import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome.LeaseRefused;
 import io.lazyrep.core.lease.HomeRequest;
 import io.lazyrep.core.lease.TableSet;
@@ -96,11 +97,12 @@ public final class LeasedTransaction implements HomeContext {
    *
    * @param continuesStatement whether the engine counts the request as running already
    */
-  public void admitRequest(HomeRequest request, boolean continuesStatement, Runnable task) {
+  public void admitRequest(
+      HomeRequest request, List<Operation> operations, boolean continuesStatement, Runnable task) {
     idleTimer.cancel();
     WaitChain chain = new WaitChain();
     chain.addStep(next -> role.awaitNaming(epochNumber, next));
-    chain.addStep(next -> awaitGrants(request, next));
+    chain.addStep(next -> awaitGrants(request, operations, next));
     chain.addStep(this::awaitApply);
     chain.addStep(next -> awaitPendingCommits(request, next));
     if (!continuesStatement) {
@@ -124,7 +126,7 @@ public final class LeasedTransaction implements HomeContext {
     admission.cancel();
   }
 
-  private Cancellable awaitGrants(HomeRequest request, Runnable task) {
+  private Cancellable awaitGrants(HomeRequest request, List<Operation> operations, Runnable task) {
     HomeEpoch current =
         request.epoch() == epochNumber || InjectedFault.SKIP_EPOCH_CONFIRMATION.isEnabled()
             ? role.findEpoch(epochNumber)
@@ -136,7 +138,8 @@ public final class LeasedTransaction implements HomeContext {
     epoch = current;
     current.addTransaction(this);
     if (!requestedTables.containsAll(request.leasedTables())) {
-      TableSet added = current.getGrants().addUser(request.leasedTables(), request.isBrief());
+      TableSet added =
+          current.getGrants().addUser(request.leasedTables(), request.isBrief(), operations);
       registrations.add(() -> current.getGrants().removeUser(added));
       requestedTables = requestedTables.union(added);
       hasBriefLease |= request.isBrief();

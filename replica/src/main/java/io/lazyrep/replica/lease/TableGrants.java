@@ -2,6 +2,8 @@ package io.lazyrep.replica.lease;
 
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.lease.HomeStatus;
 import io.lazyrep.core.lease.Lease;
 import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Cancellable;
@@ -40,6 +42,7 @@ final class TableGrants {
     int userCount;
     boolean isDrained;
     boolean isBrief = true;
+    String cause = "";
     Cancellable idleTimer = () -> {};
   }
 
@@ -54,6 +57,7 @@ final class TableGrants {
   private long changeNumber;
   private boolean isChanging;
   private boolean isClosed;
+  private volatile HomeStatus status = HomeStatus.NONE;
 
   /** {@code depositionListener} runs when the log shows a later epoch than {@code initial}. */
   TableGrants(
@@ -69,14 +73,33 @@ final class TableGrants {
       scheduleRelease(table, grant);
     }
     recordGrants(initial);
+    publishStatus();
+  }
+
+  /** May be called from any thread. */
+  HomeStatus getStatus() {
+    return status;
+  }
+
+  private void publishStatus() {
+    Map<String, String> causesByTable = new TreeMap<>();
+    for (String table : loggedLease.tables().names()) {
+      Grant grant = grantsByTable.get(table);
+      causesByTable.put(table, grant == null ? "" : grant.cause);
+    }
+    status = new HomeStatus(epoch, causesByTable);
   }
 
   Lease getLoggedLease() {
     return loggedLease;
   }
 
-  /** Returns the tables to pass to {@link #removeUser}, which include {@code requested}. */
-  TableSet addUser(TableSet requested, boolean isBrief) {
+  /**
+   * Returns the tables to pass to {@link #removeUser}, which include {@code requested}.
+   *
+   * @param operations those that need the tables, for the status
+   */
+  TableSet addUser(TableSet requested, boolean isBrief, List<Operation> operations) {
     long newCount =
         requested.names().stream().filter(table -> !grantsByTable.containsKey(table)).count();
     TableSet tables =
@@ -95,6 +118,10 @@ final class TableGrants {
           undrainedTables.add(table);
           undrainedGrants.add(grant);
         }
+      }
+      if (grant.cause.isEmpty()) {
+        grant.cause = LeaseCauses.describeCause(operations, table);
+        publishStatus();
       }
       grant.userCount++;
       grant.idleTimer.cancel();
@@ -218,6 +245,7 @@ final class TableGrants {
     }
     loggedLease = state.lease();
     recordGrants(state);
+    publishStatus();
     if (loggedLease.tables().equals(requested)) {
       updateLog();
     } else {
@@ -244,6 +272,7 @@ final class TableGrants {
   /** Leaves the logged tables to the next home. */
   void close() {
     isClosed = true;
+    status = HomeStatus.NONE;
     grantsByTable.values().forEach(grant -> grant.idleTimer.cancel());
   }
 }

@@ -33,7 +33,7 @@ class ModuleDependenciesTest {
           Map.entry("pgwire", List.of("core")),
           Map.entry("certifier", List.of("core", "transport")),
           Map.entry("dispatcher", List.of("core", "transport", "pgwire", "sql")),
-          Map.entry("replica", List.of("core", "transport")),
+          Map.entry("replica", List.of("core", "transport", "sql")),
           Map.entry("engine.postgres", List.of("core", "transport", "pgwire", "sql", "replica")),
           Map.entry("engine.h2", List.of("core", "transport", "pgwire", "sql", "replica")),
           Map.entry("bench", List.of()),

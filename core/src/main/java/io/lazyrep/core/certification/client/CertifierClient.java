@@ -71,7 +71,8 @@ public interface CertifierClient extends AutoCloseable {
 
   /**
    * Runs {@code listener} when the history changes, before any answer of the new one is delivered.
-   * All versions that the caller knows may then have another meaning. It may close this client.
+   * All versions and epochs that the caller knows may then have another meaning, so the pending
+   * commands of a home get no result. It may close this client.
    */
   void setHistoryListener(Runnable listener);
 

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Sends commands to the leader in order, and repeats the unanswered ones to each new leader. */
 final class CommandSender {
@@ -70,6 +71,12 @@ final class CommandSender {
     unsent.putAll(unanswered);
     unanswered.clear();
     sendRequests();
+  }
+
+  /** Cancels the pending commands that match {@code condition}. Their callbacks never run. */
+  void discardCommands(Predicate<Command> condition) {
+    unsent.values().removeIf(request -> condition.test(request.command));
+    unanswered.values().removeIf(request -> condition.test(request.command));
   }
 
   void onApplied(CertifierResponse.Applied applied) {

@@ -195,6 +195,12 @@ public final class RemoteCertifierClient implements CertifierClient {
 
     @Override
     public void onHistoryChange() {
+      // The new history can reuse the number of a lost epoch, for another home or other rows.
+      commands.discardCommands(
+          command ->
+              command instanceof Command.AtHome
+                  || command instanceof Command.SetLease
+                  || command instanceof Command.NameHome);
       historyListener.run();
     }
 
