@@ -225,15 +225,20 @@ public final class ReplicatedDatabase {
     return sealAndCommit(client, null);
   }
 
-  /** Commits an extracted transaction, with the {@code position} of its writeset if it has one. */
-  public CompletableFuture<Void> sealAndCommit(
-      BackendConnection client, @Nullable LogPosition position) {
+  /** Refuses further writes of an extracted transaction. See {@link #sealAndCommit}. */
+  public void enqueueSeal(BackendConnection client, @Nullable LogPosition position) {
     client.enqueue(
         "SELECT lazyrep_internal.seal_transaction("
             + "lazyrep_internal.unwrap_secret($1), $2::pg_catalog.int8, $3::pg_catalog.int8)",
         captureContext.secret(),
         position == null ? null : position.version(),
         position == null ? null : position.hash());
+  }
+
+  /** Commits an extracted transaction, with the {@code position} of its writeset if it has one. */
+  public CompletableFuture<Void> sealAndCommit(
+      BackendConnection client, @Nullable LogPosition position) {
+    enqueueSeal(client, position);
     client.enqueue("SET TRANSACTION READ ONLY");
     CompletableFuture<?> commit = client.enqueue("COMMIT");
     // A cancel signal can fail the segment after its COMMIT has succeeded.

@@ -60,6 +60,8 @@ public final class OperationWriter {
   private final TransactionEffects effects;
   private final Portals portals;
   private final SavepointNumbers savepoints;
+  private final SavepointStack savepointStack;
+  private final HeldCursors heldCursors;
   private final LaterDefaults laterDefaults;
   private final SnapshotCheck snapshotCheck;
 
@@ -99,6 +101,8 @@ public final class OperationWriter {
     effects = new TransactionEffects(services, start, backend, variables);
     portals = new Portals();
     savepoints = new SavepointNumbers(connection);
+    savepointStack = new SavepointStack(connection);
+    heldCursors = new HeldCursors(connection);
     laterDefaults =
         new LaterDefaults(
             context.pool().getRoleDefaults(), context.settings().getLogin(), start.state());
@@ -472,7 +476,12 @@ public final class OperationWriter {
       if (clause != null && clause.isLock()) {
         effects.trackRowLocks();
       }
-      connection.writeExecute(portal, rowLimit, portals.filterReplies(portal, handler));
+      connection.writeExecute(
+          portal,
+          rowLimit,
+          profile != null && profile.kind() == StatementKind.FETCH
+              ? heldCursors.countRows(handler)
+              : portals.filterReplies(portal, handler));
     }
     if (clause != null && !clause.extendsResult() && start.isReadCommitted()) {
       releasePortalSnapshot(portal, createHiddenHandler(index));
@@ -483,6 +492,7 @@ public final class OperationWriter {
     if (profile == null) {
       return;
     }
+    savepointStack.afterExecute(profile);
     if (profile.preparedName() != null) {
       getSqlStatements().recordExecution(profile, profile.preparedName(), index);
     }
@@ -571,6 +581,14 @@ public final class OperationWriter {
 
   StatementTracker getTracker() {
     return tracker;
+  }
+
+  SavepointStack getSavepointStack() {
+    return savepointStack;
+  }
+
+  HeldCursors getHeldCursors() {
+    return heldCursors;
   }
 
   TransactionEffects getEffects() {
