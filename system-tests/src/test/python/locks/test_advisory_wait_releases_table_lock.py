@@ -1,30 +1,35 @@
-"""A transaction loses its table lock while it waits for an advisory lock.
+"""A transaction must keep its table lock while it waits for an advisory lock.
 
 Trigger: with dispatcher.deadlock_timeout_ms = 500, a transaction locks a table and then waits for an advisory lock
-  whose holder is idle. A writer of the table runs on another replica.
-Expected: the writer waits, and the transaction commits.
-Actual: the writer commits, and the transaction gets 40001.
-Cause: no deadlock search sees a commit that waits for a fence, so LockCallHandler.awaitLock releases the fences.
+  whose holder is idle. Another session writes the table.
+Expected: the writer waits, and both commit.
+Former cause: no deadlock search saw a commit that waited for a fence, so the wait released the fences.
 """
 
 import concurrent.futures
+import contextlib
 
-from support.cluster import Cluster
-from support.known_issues import known_issue
+import pytest
+
+from support.lock_release import LIST_WAITERS_SQL
 from support.sql import execute, try_execute
+from support.waiting import wait_for_result
+
+DEADLOCK_TIMEOUT_MS = 500
+# It also exceeds the idle timeout of a brief lease.
+WAIT_SECONDS = 4
 
 
-@known_issue("SQLSTATE of the table lock's holder: 40001", race="the order of the sessions is not forced")
-def test_advisory_wait_releases_table_lock():
-    settings = {"dispatcher.deadlock_timeout_ms": 500}
-    with Cluster(dispatchers=1, settings=settings) as cluster:
-        cluster.execute("CREATE TABLE seats (id int PRIMARY KEY)")
-        holder, waiter, writer = cluster.connect(), cluster.connect(replica=1), cluster.connect(replica=2)
-        execute(holder, "SELECT pg_advisory_lock(1)")
-        execute(waiter, "BEGIN; LOCK TABLE seats; INSERT INTO seats VALUES (1)")
-        with concurrent.futures.ThreadPoolExecutor() as executor:
-            result = executor.submit(try_execute, waiter, "SELECT pg_advisory_xact_lock(1); COMMIT")
-            concurrent.futures.wait([executor.submit(try_execute, writer, "INSERT INTO seats VALUES (2)")], timeout=4)
-            holder.close()
-            _, error = result.result(30)
-    assert error is None, f"SQLSTATE of the table lock's holder: {error}"
+@pytest.mark.cluster(dispatchers=1, settings={"dispatcher.deadlock_timeout_ms": DEADLOCK_TIMEOUT_MS})
+def test_advisory_wait_releases_table_lock(cluster):
+    cluster.retry_transaction("CREATE TABLE seats (id int PRIMARY KEY)")
+    holder, waiter, writer = cluster.connect(), cluster.connect(), cluster.connect()
+    execute(holder, "SELECT pg_advisory_lock(1)")
+    execute(waiter, "BEGIN; LOCK TABLE seats; INSERT INTO seats VALUES (1)")
+    with concurrent.futures.ThreadPoolExecutor() as executor, contextlib.closing(holder):
+        commit = executor.submit(try_execute, waiter, "SELECT pg_advisory_xact_lock(1); COMMIT")
+        write = executor.submit(try_execute, writer, "INSERT INTO seats VALUES (2)")
+        wait_for_result(lambda: write.done() or len(cluster.retry_transaction(LIST_WAITERS_SQL)) == 2, "both lock waits")
+        finished, _ = concurrent.futures.wait([commit, write], WAIT_SECONDS)
+    assert not finished, f"statements have passed a lock: {[future.result() for future in finished]}"
+    assert [commit.result()[1], write.result()[1]] == [None, None]
