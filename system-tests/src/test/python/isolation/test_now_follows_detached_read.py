@@ -1,16 +1,15 @@
-"""At READ COMMITTED, now() is later than statements that its transaction has already run.
+"""At READ COMMITTED, now() must precede the statements that its transaction has already run.
 
-Trigger: no fault. A job runs BEGIN, reads the new sales, and stores now() as the time up to which it has read. A sale
-  that begins and commits after the read has an earlier time than that, so the next run skips it too.
-Cause: ReadCommitted.isDetachedRead runs the leading reads as transactions of their own. The backend's transaction, and
-  so now(), starts with the first other statement.
+Trigger: no fault. A job runs BEGIN, reads the new sales, and stores now() as the time up to which it has read. If a sale
+  that begins and commits after the read had an earlier time than that, the next run would skip it too.
+Former cause: the leading reads ran as transactions of their own. The backend's transaction, and so now(), started with the
+  first other statement.
 """
 
 import time
 
 import pytest
 
-from support.known_issues import known_issue
 from support.sql import execute
 from support.waiting import wait_for_result
 from support.wire import WireConnection
@@ -38,13 +37,12 @@ def check_job_reads_every_sale(cluster):
     assert sales == [(1,)], f"two runs of the job have read the sales {sales}, expected [(1,)]"
 
 
-@known_issue(r"two runs of the job have read the sales \[\],", race="the order of the sessions is not forced")
 @pytest.mark.cluster(replicas=1, dispatchers=1)
 def test_now_follows_detached_read(cluster):
     check_job_reads_every_sale(cluster)
 
 
-@pytest.mark.cluster(replicas=1, dispatchers=1, settings={"dispatcher.home_lease": "true"})
+@pytest.mark.cluster(replicas=1, dispatchers=1)
 def test_now_precedes_first_read_at_loaded_home(cluster):
     cluster.retry_transaction("BEGIN ISOLATION LEVEL READ COMMITTED; SELECT random(); COMMIT")
     sleepers = [WireConnection(cluster.port) for _ in range(SLEEPER_COUNT)]

@@ -11,7 +11,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -39,7 +38,8 @@ public final class CodeIndex {
    * @param setsNamedConstraints whether it can run {@code SET CONSTRAINTS} with a name
    * @param setsImmediateMode whether it can run {@code SET CONSTRAINTS ... IMMEDIATE}
    * @param hasConstraintTrigger whether the schema has such a trigger, or it can create one
-   * @param observesLocks whether it can run {@code NOWAIT} or {@code SKIP LOCKED}
+   * @param takesLocks whether it or the code that it names has a locking clause or {@code LOCK
+   *     TABLE}, or whether a trigger can run {@code NOWAIT} or {@code SKIP LOCKED}
    * @param showsAllSettings whether it or a routine that it names has {@code SHOW ALL}
    */
   public record Reach(
@@ -51,7 +51,7 @@ public final class CodeIndex {
       boolean setsNamedConstraints,
       boolean setsImmediateMode,
       boolean hasConstraintTrigger,
-      boolean observesLocks,
+      boolean takesLocks,
       boolean showsAllSettings,
       LockUse lockUse) {}
 
@@ -68,8 +68,7 @@ public final class CodeIndex {
 
   /**
    * Returns a name and a text that it stands for. The empty name stands for the routines that a
-   * statement can run without naming them, such as those of triggers, policies and operators. Two
-   * more columns tell whether it is a function, and whether it is a view with a locking clause.
+   * statement can run without naming them, such as those of triggers, policies and operators.
    */
   private static final String DEFINITIONS =
       """
@@ -79,7 +78,7 @@ public final class CodeIndex {
         (SELECT string_agg(format('%I tid;', name), ' ')
           FROM unnest(proargnames, coalesce(proallargtypes, proargtypes::oid[])) arguments (name, type_id)
           WHERE name <> '' AND type_id IN ('tid'::regtype, 'tid[]'::regtype)),
-        coalesce(pg_get_function_sqlbody(p.oid), prosrc)), prokind = 'f', false
+        coalesce(pg_get_function_sqlbody(p.oid), prosrc))
       FROM pg_proc p JOIN pg_language l ON l.oid = prolang
       WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal')
         AND pronamespace IN (SELECT oid FROM lazyrep_internal.user_schemas)
@@ -88,26 +87,26 @@ public final class CodeIndex {
         CASE WHEN strpos(ev_action::text, ':funcid ' || 'pg_sequence_last_value'::regproc::oid || ' ') > 0
           THEN 'pg_sequences' END,
         CASE WHEN ev_action::text ~ ':waitPolicy [12] ' THEN 'NOWAIT' END,
+        CASE WHEN strpos(ev_action::text, ':hasForUpdate true ') > 0 THEN 'FOR SHARE' END,
         (SELECT string_agg(DISTINCT concat_ws(' ',
            CASE WHEN refobjsubid = -1 THEN 'ctid' END,
            CASE refclassid
              WHEN 'pg_proc'::regclass THEN (SELECT quote_ident(proname) FROM pg_proc WHERE oid = refobjid)
              WHEN 'pg_class'::regclass THEN (SELECT quote_ident(relname) FROM pg_class WHERE oid = refobjid)
            END), ' ')
-         FROM pg_depend WHERE classid = 'pg_rewrite'::regclass AND objid = r.oid)),
-        false, ev_type = '1' AND strpos(ev_action::text, ':hasForUpdate true ') > 0
+         FROM pg_depend WHERE classid = 'pg_rewrite'::regclass AND objid = r.oid))
       FROM pg_rewrite r,
         LATERAL (SELECT relname FROM lazyrep_internal.user_relations WHERE oid = ev_class OFFSET 0) v
       WHERE r.oid >= 16384
       UNION ALL
       -- A column of a document can have such a type.
-      SELECT typname::text, '(address tid)', false, false FROM pg_type
+      SELECT typname::text, '(address tid)' FROM pg_type
       WHERE oid >= 16384 AND CASE WHEN typtype = 'd' OR (typtype = 'c' AND EXISTS (
           SELECT FROM pg_class c WHERE c.oid = typrelid AND relkind = 'c'))
         THEN lazyrep_internal.contains_address(oid) END
       UNION ALL
       -- OFFSET keeps the search away from the agent's functions, on which every table depends.
-      SELECT '', quote_ident(proname), false, false FROM (
+      SELECT '', quote_ident(proname) FROM (
         SELECT oid, proname FROM pg_proc
         WHERE oid >= 16384 AND pronamespace IN (SELECT oid FROM lazyrep_internal.user_schemas) OFFSET 0) p
       WHERE EXISTS (SELECT FROM pg_depend
@@ -138,7 +137,6 @@ public final class CodeIndex {
   private final Map<String, List<String>> textsByName = new HashMap<>();
   private final Map<String, List<CodeWords>> wordsByName = new HashMap<>();
   private final Map<String, List<Long>> sequenceOidsByName;
-  private final Set<String> lockingNames = new HashSet<>();
   private final List<Row> tableDefinitions;
   private @Nullable Search implicitCode;
   private final Cache<String, Reach> results =
@@ -161,13 +159,6 @@ public final class CodeIndex {
                 textsByName
                     .computeIfAbsent(readText(row, 0), name -> new ArrayList<>(1))
                     .add(readText(row, 1)));
-    for (Row row : definitions) {
-      boolean isLockingFunction =
-          row.getBoolean(2) && RoutineFacts.LOCKING_CLAUSE.matcher(readText(row, 1)).find();
-      if (isLockingFunction || row.getBoolean(3)) {
-        lockingNames.add(readText(row, 0));
-      }
-    }
   }
 
   /** Adds its queries to the segment of a superuser's {@code connection}. */
@@ -227,12 +218,6 @@ public final class CodeIndex {
     results.invalidateAll();
   }
 
-  /** Whether {@code text} names a function or a view whose own definition has a locking clause. */
-  boolean namesLockingCode(String text) {
-    return !lockingNames.isEmpty()
-        && CodeWords.of(text).getNames().stream().anyMatch(lockingNames::contains);
-  }
-
   /** {@code preparedText} is what an {@code EXECUTE} runs, and otherwise the statement's text. */
   public Reach findReach(StatementProfile profile, String preparedText) {
     String text = profile.statement().text();
@@ -268,14 +253,12 @@ public final class CodeIndex {
             || (search.traits.contains(CodeWords.Trait.COMPARES_ADDRESS)
                 && !search.traits.contains(CodeWords.Trait.SELECTS_ADDRESS));
     boolean mayWrite = search.traits.contains(CodeWords.Trait.HAS_DML) || search.hasDynamicSql();
-    boolean observesLocks =
-        search.traits.contains(CodeWords.Trait.OBSERVES_LOCKS)
+    // A trigger's other locks are certified with the write that fires it.
+    boolean takesLocks =
+        search.traits.contains(CodeWords.Trait.TAKES_LOCKS)
             || (mayWrite && implicitCode.traits.contains(CodeWords.Trait.OBSERVES_LOCKS));
     boolean mayLockRows =
-        mayWrite
-            || search.traits.contains(CodeWords.Trait.LOCKS_SHARED_ROWS)
-            || search.traits.contains(CodeWords.Trait.HAS_UNINDEXED_CODE)
-            || !Collections.disjoint(search.visitedNames, lockingNames);
+        mayWrite || takesLocks || search.traits.contains(CodeWords.Trait.HAS_UNINDEXED_CODE);
     boolean showsAllSettings = search.traits.contains(CodeWords.Trait.SHOWS_ALL_SETTINGS);
     search.traits.addAll(implicitCode.traits);
     if (profile.kind() != StatementKind.SET && profile.kind() != StatementKind.SHOW) {
@@ -290,7 +273,7 @@ public final class CodeIndex {
         search.traits.contains(CodeWords.Trait.SETS_NAMED_CONSTRAINTS),
         search.traits.contains(CodeWords.Trait.NAMES_IMMEDIATE_MODE),
         search.traits.contains(CodeWords.Trait.DEFINES_CONSTRAINT_TRIGGER),
-        observesLocks,
+        takesLocks,
         showsAllSettings,
         new LockUse(
             search.traits.contains(CodeWords.Trait.CATCHES_LOCK_TIMEOUT),

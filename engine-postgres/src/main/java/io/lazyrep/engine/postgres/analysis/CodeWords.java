@@ -17,6 +17,8 @@ final class CodeWords {
     HAS_DYNAMIC_SQL,
     HAS_DML,
     OBSERVES_LOCKS,
+    /** It has a locking clause or a {@code LOCK TABLE}. */
+    TAKES_LOCKS,
     READS_ANY_SEQUENCE,
     NAMES_SEQUENCE_COLUMN,
     /**
@@ -39,7 +41,6 @@ final class CodeWords {
     DEFINES_CONSTRAINT_TRIGGER,
     CATCHES_LOCK_TIMEOUT,
     NAMES_LOCK_TIMEOUT,
-    LOCKS_SHARED_ROWS,
     LOCKS_TABLE,
     SHOWS_ALL_SETTINGS,
     /** It can define code, or it has more than {@link CodeWords#MAX_TOKEN_COUNT} tokens. */
@@ -60,6 +61,13 @@ final class CodeWords {
 
   /** What precedes the name in a column definition list. */
   private static final Set<String> COLUMN_LIST_WORDS = Set.of("(", ",", "columns", ".");
+
+  /** What precedes the first word of a statement in a routine. */
+  private static final Set<String> STATEMENT_STARTS =
+      Set.of("", ";", "begin", "then", "else", "loop");
+
+  /** The last words of the locking clauses. */
+  private static final Set<String> LOCK_STRENGTHS = Set.of("update", "share");
 
   private static final Set<String> COMPARISONS = Set.of("=", "in");
   private static final Set<String> CONDITION_WORDS = Set.of("where", "on", "and", "or");
@@ -142,6 +150,10 @@ final class CodeWords {
       }
     } else if (token.isIdentifier()) {
       names.add(token.value());
+      addTrait(
+          Trait.TAKES_LOCKS,
+          (previous.equals("for") || previous.equals("key"))
+              && LOCK_STRENGTHS.contains(token.value()));
       switch (token.value()) {
         case "execute" ->
             addTrait(
@@ -188,9 +200,10 @@ final class CodeWords {
               next.equals("::")
                   && (previous.equals("=") || COMPARISONS.contains(getValue(tokens, index + 3))));
         }
-        case "share" ->
-            addTrait(Trait.LOCKS_SHARED_ROWS, previous.equals("for") || previous.equals("key"));
-        case "lock" -> traits.add(Trait.LOCKS_TABLE);
+        case "lock" -> {
+          traits.add(Trait.LOCKS_TABLE);
+          addTrait(Trait.TAKES_LOCKS, STATEMENT_STARTS.contains(previous));
+        }
         case "create", "alter" -> traits.add(Trait.HAS_UNINDEXED_CODE);
         case "nowait" -> traits.add(Trait.OBSERVES_LOCKS);
         case "locked" -> addTrait(Trait.OBSERVES_LOCKS, previous.equals("skip"));

@@ -101,7 +101,7 @@ public record RoutineFacts(
             AND typnamespace IN (SELECT oid FROM lazyrep_internal.user_schemas)) > 1)
       """;
 
-  static final Pattern LOCKING_CLAUSE =
+  private static final Pattern LOCKING_CLAUSE =
       Pattern.compile("\\bfor\\s+(no\\s+)?(key\\s+)?(update|share)\\b", Pattern.CASE_INSENSITIVE);
 
   public boolean isEmpty() {

@@ -91,16 +91,10 @@ public final class StatementAnalyzer {
     return StatementFacts.UNKNOWN;
   }
 
-  /**
-   * Tells from the names in a statement whether it can run NOWAIT or SKIP LOCKED, or directly uses
-   * a function or view with a locking clause.
-   */
+  /** Tells from the names in a statement whether {@link CodeIndex.Reach#takesLocks} holds. */
   public CompletableFuture<Boolean> checkLocksRows(StatementProfile profile) {
-    String text = profile.statement().text();
     return schema.thenApply(
-        facts ->
-            facts.code().findReach(profile, text).observesLocks()
-                || facts.code().namesLockingCode(text));
+        facts -> facts.code().findReach(profile, profile.statement().text()).takesLocks());
   }
 
   /** Completes with the facts at the schema version that is current at that moment. */
@@ -221,7 +215,7 @@ public final class StatementAnalyzer {
             || !Collections.disjoint(tree.functions, facts.routines().lockingRoutineIds());
     if (tables == null) {
       return new StatementFacts(
-          isLockingQuery || reach.observesLocks() ? Analysis.UNKNOWN_LOCKING : Analysis.UNKNOWN,
+          isLockingQuery || reach.takesLocks() ? Analysis.UNKNOWN_LOCKING : Analysis.UNKNOWN,
           List.of(),
           true,
           true,

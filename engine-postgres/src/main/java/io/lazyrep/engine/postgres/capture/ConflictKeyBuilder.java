@@ -102,9 +102,7 @@ final class ConflictKeyBuilder {
       }
     }
     addTableLocks(events, statementVersions, leasedTables);
-    if (!changesSchema) {
-      addExclusiveReadLocks(events);
-    }
+    addExclusiveReadLocks(events, changesSchema, leasedTables);
     for (CaptureEvent event : events) {
       if (event.kind() == CaptureEvent.MAINTENANCE_LOCK) {
         Optional.ofNullable(catalog.findRootName(event.relationOid()))
@@ -179,22 +177,33 @@ final class ConflictKeyBuilder {
     }
   }
 
-  /** The server does not tell {@code LOCK TABLE} from the lock of DDL or a truncation. */
-  private void addExclusiveReadLocks(List<CaptureEvent> events) {
-    Set<Long> oids = new HashSet<>(0);
+  /**
+   * The server does not tell {@code LOCK TABLE} from the lock of DDL or a truncation. Those take a
+   * read lock only if it is leased, because they would starve beside the readers on other replicas.
+   */
+  private void addExclusiveReadLocks(
+      List<CaptureEvent> events, boolean changesSchema, TableSet leasedTables) {
+    Set<Long> lockedOids = new HashSet<>(0);
+    Set<Long> changedOids = new HashSet<>(0);
     for (CaptureEvent event : events) {
       if (event.kind() == CaptureEvent.ACCESS_EXCLUSIVE_LOCK) {
-        oids.add(event.relationOid());
+        lockedOids.add(event.relationOid());
+      } else if (event.kind() == CaptureEvent.DDL_LOCK || event.kind() == CaptureEvent.TRUNCATE) {
+        changedOids.add(event.relationOid());
       }
     }
-    for (CaptureEvent event : events) {
-      if (event.kind() == CaptureEvent.DDL_LOCK || event.kind() == CaptureEvent.TRUNCATE) {
-        oids.remove(event.relationOid());
+    for (long oid : lockedOids) {
+      String rootName = catalog.findRootName(oid);
+      if (rootName == null) {
+        continue;
       }
-    }
-    for (long oid : oids) {
-      Optional.ofNullable(catalog.findRootName(oid))
-          .ifPresent(rootName -> lockTable(ReadLocks.getName(rootName), snapshotVersion));
+      String name = ReadLocks.getName(rootName);
+      if (leasedTables.names().contains(name) || !(changesSchema || changedOids.contains(oid))) {
+        lockTable(name, snapshotVersion);
+      } else if (leasedTables.isAll() && findLockName(oid, rootName).equals(rootName)) {
+        // A routine can have locked it. The earlier readers have run at home, or were drained.
+        lockTable(name, Long.MAX_VALUE);
+      }
     }
   }
 

@@ -18,10 +18,12 @@ import io.lazyrep.sql.Token;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +38,8 @@ public final class TransactionCapture {
   private static final String EXTRACT_ALL =
       "SELECT * FROM lazyrep_internal.extract_all(lazyrep_internal.unwrap_secret($1))";
   private static final String BEGIN_ROW_LOCK_SEARCH =
-      "SELECT * FROM lazyrep_internal.begin_row_lock_search(lazyrep_internal.unwrap_secret($1))";
+      "SELECT * FROM lazyrep_internal.begin_row_lock_search(lazyrep_internal.unwrap_secret($1),"
+          + " $2::pg_catalog.bool)";
   private static final String EXTRACT_ROW_LOCKS =
       "SELECT * FROM lazyrep_internal.extract_row_locks(lazyrep_internal.unwrap_secret($1),"
           + " pg_catalog.encode(lazyrep_internal.unwrap_secret($2), 'escape'), $3::pg_catalog.pg_lsn[])";
@@ -46,6 +49,8 @@ public final class TransactionCapture {
   private static final String RECORD_DDL =
       "SELECT lazyrep_internal.record_ddl(lazyrep_internal.unwrap_secret($1),"
           + " lazyrep_internal.read_ddl_settings(), $2::pg_catalog.text)";
+
+  private static final int MAX_SAMPLED_LOCK_COUNT = 256;
 
   private final CaptureContext context;
   private final Catalog initialCatalog;
@@ -247,10 +252,50 @@ public final class TransactionCapture {
       return events;
     }
     if (hasOnlyPlainDml) {
-      CompletableFuture<QueryResult> search =
-          connection.enqueueStreaming(BEGIN_ROW_LOCK_SEARCH, consumer, context.secret());
+      CompletableFuture<QueryResult> search = enqueueSearchStart(connection, consumer);
       events = events.thenCompose(done -> search);
     }
+    return enqueueRowLocks(connection, consumer, events);
+  }
+
+  /**
+   * Adds a search for the first row locks that no statement has returned to the segment. The
+   * transaction can continue after it.
+   */
+  public CompletableFuture<CapturedChanges> enqueueLockSample(BackendConnection connection) {
+    CapturedChanges sample =
+        new CapturedChanges(context, initialCatalog, memberships, Map.of(), new CallEffects());
+    List<CaptureEvent> locks = new ArrayList<>();
+    Consumer<Row> consumer =
+        row -> {
+          CaptureEvent event = CaptureEvent.read(row);
+          if (event.kind() == CaptureEvent.FLUSH_REQUEST) {
+            context.walTracker().requestFlush();
+          } else if (event.isRowLock() && locks.size() < MAX_SAMPLED_LOCK_COUNT) {
+            locks.add(event);
+          }
+        };
+    return enqueueRowLocks(connection, consumer, enqueueSearchStart(connection, consumer))
+        .thenApply(
+            done -> {
+              locks.forEach(sample::addEvent);
+              return sample;
+            });
+  }
+
+  /** Whether {@link #trackRowLocks} has been called. */
+  public boolean tracksRowLocks() {
+    return walRanges != null;
+  }
+
+  private CompletableFuture<QueryResult> enqueueSearchStart(
+      BackendConnection connection, Consumer<Row> consumer) {
+    return connection.enqueueStreaming(
+        BEGIN_ROW_LOCK_SEARCH, consumer, context.secret(), !hasOnlyPlainDml);
+  }
+
+  private CompletableFuture<QueryResult> enqueueRowLocks(
+      BackendConnection connection, Consumer<Row> consumer, CompletableFuture<QueryResult> events) {
     // The next query waits until the agent has seen the flush request among those events.
     connection.writeWithoutReply(FrontendMessages::writeFlush);
     CompletableFuture<QueryResult> rowLocks =
@@ -259,7 +304,7 @@ public final class TransactionCapture {
             consumer,
             context.secret(),
             context.walTracker().getStartParameter().getBytes(StandardCharsets.US_ASCII),
-            walRanges.formatBounds());
+            Objects.requireNonNull(walRanges).formatBounds());
     events.whenComplete(
         (done, failure) -> {
           if (failure != null && !(failure instanceof PostgresException)) {

@@ -41,8 +41,6 @@ public final class InPlaceCommitter {
   private final Long2ObjectOpenHashMap<PendingCommit> commitsByTag = new Long2ObjectOpenHashMap<>();
   private long nextTag = new SecureRandom().nextLong();
 
-  private long releasedVersion;
-
   public InPlaceCommitter(
       Applier applier, byte[] secret, Scheduler scheduler, MeterRegistry metrics) {
     this.applier = applier;
@@ -63,18 +61,12 @@ public final class InPlaceCommitter {
     return readLockHistory;
   }
 
-  /** The last version whose transaction can have released its locks by a commit. */
-  public long getReleasedVersion() {
-    return releasedVersion;
-  }
-
   /**
    * Runs {@code commit}, with which the transaction of {@code writeset} becomes {@code version}.
    */
   public CompletableFuture<Void> recordCommit(
       Writeset writeset, long version, Supplier<CompletableFuture<Void>> commit) {
     history.recordCommitInPlace(writeset, version);
-    releasedVersion = version;
     return commit
         .get()
         .whenComplete(

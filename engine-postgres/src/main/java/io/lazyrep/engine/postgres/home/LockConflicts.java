@@ -13,9 +13,9 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the conflicts of a first run at snapshot isolation with the previous holders of its locks.
- * The server reports none if a holder has only locked the row. Certification would, after the
- * client has read results that prevent a move.
+ * Finds the conflicts of a run at snapshot isolation with the previous holders of its locks. The
+ * server reports none if a holder has only locked the row. Certification would, after the client
+ * has read results that prevent a move.
  *
  * <p>A loser takes its row's permit and runs again. While one is expected back, each newcomer loses
  * once too. The last holder's client would otherwise overtake the losers every time.
@@ -38,21 +38,26 @@ public final class LockConflicts {
     lastDeadlineNanos = nanoClock.getAsLong();
   }
 
-  /** Whether a run can lose although its snapshot has all commits. */
-  public boolean expectsRetry() {
-    return nanoClock.getAsLong() - lastDeadlineNanos < 0;
+  /** Whether a run on {@code snapshotVersion} can lose a conflict that the server has missed. */
+  public boolean mayLose(long snapshotVersion) {
+    return history.getLastLockVersion() > snapshotVersion
+        || nanoClock.getAsLong() - lastDeadlineNanos < 0;
   }
 
-  /** Records a first run of {@code session}. Returns the table in which it loses, or null. */
-  public @Nullable String checkRun(SessionId session, Writeset writeset) {
-    boolean isRetry = removeLoser(session, writeset);
+  /**
+   * Records a run of {@code session}. Returns the table in which it loses, or null.
+   *
+   * @param canYield whether its client would not notice a repetition, so it can lose as a newcomer
+   */
+  public @Nullable String checkRun(SessionId session, Writeset writeset, boolean canYield) {
+    boolean isNewcomer = !removeLoser(session, writeset) && canYield;
     for (TableAccess access : writeset.tables()) {
       if (access.table().equals(CallEffects.ADVISORY_LOCK_TABLE)) {
         continue;
       }
       long version = Math.max(writeset.snapshotVersion(), access.stableSinceVersion());
       for (long key : access.exclusiveKeys()) {
-        if (history.findHolderVersion(key) > version || (!isRetry && hasLoser(key))) {
+        if (history.findHolderVersion(key) > version || (isNewcomer && hasLoser(key))) {
           lastDeadlineNanos = nanoClock.getAsLong() + RETRY_TIMEOUT_NANOS;
           retryDeadlinesByKey
               .asMap()

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.home;
 
+import io.lazyrep.core.lease.LockMarker;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -14,6 +15,8 @@ final class LockHistory {
   private Long2LongOpenHashMap newKeys = new Long2LongOpenHashMap();
   private Long2LongOpenHashMap oldKeys = new Long2LongOpenHashMap();
 
+  private long lastLockVersion;
+
   /** Must precede the commit, which lets the next holder continue. */
   void recordCommitInPlace(Writeset writeset, long version) {
     if (newKeys.size() > GENERATION_KEYS) {
@@ -26,8 +29,14 @@ final class LockHistory {
       }
       for (long key : access.sharedKeys()) {
         newKeys.put(key, version);
+        lastLockVersion = key == LockMarker.getKey(access.table()) ? version : lastLockVersion;
       }
     }
+  }
+
+  /** The last version that has locked a row without writing it. */
+  long getLastLockVersion() {
+    return lastLockVersion;
   }
 
   /** Returns the last version that held {@code key} here, or 0. */

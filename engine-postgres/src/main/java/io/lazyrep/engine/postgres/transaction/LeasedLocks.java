@@ -224,7 +224,13 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
   }
 
   private TableSet findLockedTables(Writeset writeset) {
-    return tracker == null ? TableSet.NONE : tracker.listLockedTables(writeset);
+    return tracker != null
+        ? tracker.listLockedTables(writeset)
+        : transaction
+            .getWriter()
+            .getTracker()
+            .listLeadingLocks(writeset)
+            .filter(home.getLeasedTables().names()::contains);
   }
 
   @Override

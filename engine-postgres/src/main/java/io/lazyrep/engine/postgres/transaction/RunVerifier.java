@@ -5,13 +5,16 @@ import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.capture.CapturedChanges;
+import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ExecutionErrors;
 import io.lazyrep.engine.postgres.connection.PostgresException;
-import io.lazyrep.engine.postgres.home.InPlaceCommitter;
 import io.lazyrep.engine.postgres.home.LockConflicts;
 import io.lazyrep.engine.postgres.server.ReloadMonitor;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Withholds the result of one run until it is known to be valid, and then decides its outcome. */
@@ -129,31 +132,68 @@ final class RunVerifier {
   }
 
   private void completeOpenRun(@Nullable String idleTimeout) {
-    SqlError conflict = findLockConflict();
-    if (conflict != null) {
-      transaction.end();
-      // As a failure of the statement, it makes the losers of the row take turns.
-      transaction.getReporter().reportStatementConflict(conflict, executor.getSnapshotVersion());
+    CompletableFuture<Optional<Writeset>> locks = findContendedLocks();
+    if (locks == null) {
+      reportOpenRun(idleTimeout);
       return;
     }
+    transaction.continueAfter(
+        locks,
+        writeset ->
+            writeset
+                .map(
+                    found ->
+                        getLockConflicts()
+                            .checkRun(start.session(), found, transaction.canRepeatRun()))
+                .ifPresentOrElse(this::reportLockConflict, () -> reportOpenRun(idleTimeout)));
+  }
+
+  private void reportOpenRun(@Nullable String idleTimeout) {
     boolean hasEffects = writer.getEffects().getCapture() != null;
     transaction.completeRun(
         new Outcome.Open(hasEffects, transaction.getProtocol().buildPreview(), idleTimeout));
   }
 
-  /** Returns the error of {@link LockConflicts}, or null. */
-  private @Nullable SqlError findLockConflict() {
-    InPlaceCommitter committer = services.getInPlaceCommitter();
-    LockConflicts conflicts = committer.getLockConflicts();
+  /** As a failure of the statement, the conflict makes the losers of the row take turns. */
+  private void reportLockConflict(String table) {
+    transaction.end();
+    transaction
+        .getReporter()
+        .reportStatementConflict(
+            ExecutionErrors.createRowConflict(table), executor.getSnapshotVersion());
+  }
+
+  /** Returns the keys that {@link LockConflicts} must check, or null if the run cannot lose. */
+  private @Nullable CompletableFuture<Optional<Writeset>> findContendedLocks() {
     long snapshotVersion = executor.getSnapshotVersion();
-    if (!transaction.isAtHome()
+    boolean hasLockingClause = writer.getTracker().hasLockingClauseInRun();
+    TransactionCapture capture = writer.getEffects().getCapture();
+    if (capture == null
+        || !transaction.isAtHome()
         || start.isReadCommitted()
-        || !transaction.canRepeatRun()
-        || (committer.getReleasedVersion() <= snapshotVersion && !conflicts.expectsRetry())) {
+        || !(hasLockingClause || transaction.canRepeatRun())
+        || transaction.getReporter().hasStreamedOutput()
+        || !getLockConflicts().mayLose(snapshotVersion)) {
+      return null;
+    } else if (!hasLockingClause || !capture.tracksRowLocks()) {
+      return CompletableFuture.completedFuture(
+          Optional.ofNullable(transaction.getPreviewer().findWriteset(writer, snapshotVersion)));
+    } else if (connection.getTransactionStatus() != 'T' || !executor.hasTakenSnapshot()) {
       return null;
     }
-    Writeset writeset = transaction.getPreviewer().findWriteset(writer, snapshotVersion);
-    String table = writeset == null ? null : conflicts.checkRun(start.session(), writeset);
-    return table == null ? null : ExecutionErrors.createRowConflict(table);
+    CompletableFuture<CapturedChanges> sample = capture.enqueueLockSample(connection);
+    return connection
+        .sync()
+        .thenCompose(replied -> sample)
+        .thenCompose(
+            changes ->
+                changes
+                    .buildWriteset(snapshotVersion, UnaryOperator.identity())
+                    // The commit reports an error of the build.
+                    .handle((writeset, failure) -> Optional.ofNullable(writeset)));
+  }
+
+  private LockConflicts getLockConflicts() {
+    return services.getInPlaceCommitter().getLockConflicts();
   }
 }

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.transaction;
 
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.analysis.CodeIndex;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
@@ -29,6 +30,16 @@ interface StatementTracker {
    */
   void addStatement(
       StatementProfile profile, StatementFacts facts, CodeIndex.@Nullable Reach reach);
+
+  /** Whether the current run at snapshot isolation can have reached a locking clause. */
+  default boolean hasLockingClauseInRun() {
+    return false;
+  }
+
+  /** Lists the tables of {@code writeset} whose {@code LOCK TABLE} has preceded its snapshot. */
+  default TableSet listLeadingLocks(Writeset writeset) {
+    return TableSet.NONE;
+  }
 
   /** Locks tables that the transaction has read before this attempt. */
   default void lockDetachedTables(TransactionCapture capture) {}

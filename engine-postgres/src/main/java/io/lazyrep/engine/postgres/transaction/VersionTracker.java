@@ -1,14 +1,17 @@
 package io.lazyrep.engine.postgres.transaction;
 
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.writeset.ReadLocks;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.analysis.CodeIndex;
+import io.lazyrep.engine.postgres.analysis.ReturningClause;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.capture.CapturedChanges;
 import io.lazyrep.engine.postgres.home.LeasedWritesets;
+import io.lazyrep.sql.StatementKind;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +33,16 @@ final class VersionTracker implements StatementTracker {
   /** The tables of its analyzed statements. The server reports the locks of the others. */
   private final Set<String> readTables = new HashSet<>();
 
+  /** Those that they write or lock. A statement that matches no row leaves no key in its table. */
+  private final Set<String> targetTables = new HashSet<>();
+
+  private boolean hasLockingClauseInRun;
+  private boolean hasSnapshot;
+  private boolean hasLeadingTableLock;
+
+  /** Whether it can have taken a table lock after its snapshot. */
+  private boolean hasLateTableLock;
+
   /** The applied version before its first statement that can write or lock a row. */
   private long firstLockVersion = NO_VERSION;
 
@@ -40,9 +53,26 @@ final class VersionTracker implements StatementTracker {
   }
 
   @Override
+  public void beginRun() {
+    hasLockingClauseInRun = false;
+  }
+
+  @Override
   public void addStatement(
       StatementProfile profile, StatementFacts facts, CodeIndex.@Nullable Reach reach) {
     readTables.addAll(facts.queriedTables());
+    if (reach == null && (facts.mayWriteRows() || facts.mayLockRows())) {
+      addTargetTables(facts);
+    }
+    hasLockingClauseInRun |= reach == null ? facts.analysis().locksRows() : reach.takesLocks();
+    hasLeadingTableLock |= profile.kind() == StatementKind.LOCK && !hasSnapshot;
+    hasLateTableLock |=
+        switch (profile.kind()) {
+          case LOCK -> hasSnapshot;
+          case DDL, TRUNCATE -> true;
+          default -> reach != null && reach.lockUse().locksTable() && profile.canRunCode();
+        };
+    hasSnapshot |= profile.canRunCode() && profile.kind() != StatementKind.SAVEPOINT;
     boolean mayLockRows =
         reach == null
             ? facts.mayWriteRows() || facts.mayLockRows()
@@ -50,6 +80,35 @@ final class VersionTracker implements StatementTracker {
     if (mayLockRows && !start.isReadOnly()) {
       firstLockVersion = Math.min(firstLockVersion, services.getAppliedVersion());
     }
+  }
+
+  private void addTargetTables(StatementFacts facts) {
+    ReturningClause clause = facts.returningClause();
+    String rootName =
+        clause == null ? null : services.getDatabase().getCatalog().findRootName(clause.tableOid());
+    if (rootName == null) {
+      targetTables.addAll(facts.queriedTables());
+    } else {
+      targetTables.add(rootName);
+    }
+  }
+
+  @Override
+  public boolean hasLockingClauseInRun() {
+    return hasLockingClauseInRun;
+  }
+
+  /** No writer has passed such a lock, and the other holders of {@code SHARE} are no conflict. */
+  @Override
+  public TableSet listLeadingLocks(Writeset writeset) {
+    return !hasLeadingTableLock || hasLateTableLock || writeset.changesSchema()
+        ? TableSet.NONE
+        : TableSet.copyOf(
+            writeset.tables().stream()
+                .filter(access -> access.mode() == TableAccess.Mode.EXCLUSIVE)
+                .map(TableAccess::table)
+                .filter(table -> ReadLocks.findTable(table) == null)
+                .toList());
   }
 
   /**
@@ -73,8 +132,16 @@ final class VersionTracker implements StatementTracker {
         firstVersion,
         writeset ->
             changes.isLarge() || LeasedWritesets.hasEffect(writeset)
-                ? addReadLocks(writeset)
+                ? addDefinitionChecks(addReadLocks(writeset))
                 : writeset);
+  }
+
+  private Writeset addDefinitionChecks(Writeset writeset) {
+    TableSet tables = listLeadingLocks(writeset);
+    return tables.isEmpty()
+        ? writeset
+        : LeasedWritesets.addDefinitionChecks(
+            writeset, tables, table -> writeset.snapshotVersion());
   }
 
   private Writeset addReadLocks(Writeset writeset) {
@@ -86,8 +153,10 @@ final class VersionTracker implements StatementTracker {
       return writeset;
     }
     List<TableAccess> accesses = new ArrayList<>(writeset.tables());
-    tables.forEach(
-        table -> accesses.add(LeasedWritesets.createReference(ReadLocks.getName(table), 0)));
+    for (String table : tables) {
+      String name = targetTables.contains(table) ? table : ReadLocks.getName(table);
+      accesses.add(LeasedWritesets.createReference(name, 0));
+    }
     return writeset.withTables(accesses);
   }
 }

@@ -86,9 +86,9 @@ BEGIN
     END IF;
 END $$;
 
--- Takes the place of list_table_locks for a transaction whose statements have reached no client code.
--- Without a savepoint, every lock record has its own id, so no table need be named.
-CREATE OR REPLACE FUNCTION lazyrep_internal.begin_row_lock_search(secret bytea)
+-- Precedes extract_row_locks without extract_all. Without client code or a savepoint, every lock record has
+-- the transaction's own id and is in a user's table, so no table need be named.
+CREATE OR REPLACE FUNCTION lazyrep_internal.begin_row_lock_search(secret bytea, has_run_code boolean)
 RETURNS TABLE (kind "char", relation_id oid, command_id cid, first_value bytea, second_value bytea)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -98,7 +98,7 @@ BEGIN
         RAISE insufficient_privilege USING MESSAGE = 'only the agent can extract row locks';
     END IF;
     command_id := '2147483647';
-    IF current_setting('lazyrep_internal.savepoint_number', true) <> '' THEN
+    IF has_run_code OR current_setting('lazyrep_internal.savepoint_number', true) <> '' THEN
         RETURN QUERY SELECT l.kind, l.relation_id, command_id, first_value, second_value
         FROM lazyrep_internal.list_table_locks(is_writer) l;
         RETURN;
@@ -291,6 +291,7 @@ BEGIN
     FOR obsolete IN
         SELECT oid::regprocedure AS signature FROM pg_proc
         WHERE pronamespace = 'lazyrep_internal'::regnamespace AND ('known_rows' = ANY (proargnames)
+            OR (proname, pronargs) = ('begin_row_lock_search', 1)
             OR proname IN ('is_own_row_lock', 'record_skipped_row', 'has_locking_clause', 'has_lock_command',
                 'extract_conditional_upserts', 'collect_locking_sql', 'classify_locking_sql',
                 'can_reach_table', 'capture_binary_lock', 'capture_text_lock', 'update_lock_trigger',

@@ -21,25 +21,31 @@ class LockConflictsTest {
   @BeforeEach
   void loseConflict() {
     history.recordCommitInPlace(createWriteset(0), 1);
-    assertThat(conflicts.checkRun(LOSER, createWriteset(0))).isEqualTo("shows");
+    assertThat(conflicts.checkRun(LOSER, createWriteset(0), true)).isEqualTo("shows");
   }
 
   @Test
   void aNewcomerLosesOnceWhileALoserIsExpected() {
-    assertThat(conflicts.checkRun(WINNER, createWriteset(1))).isEqualTo("shows");
-    assertThat(conflicts.checkRun(WINNER, createWriteset(1))).isNull();
+    assertThat(conflicts.checkRun(WINNER, createWriteset(1), true)).isEqualTo("shows");
+    assertThat(conflicts.checkRun(WINNER, createWriteset(1), true)).isNull();
   }
 
   @Test
   void aNewcomerPassesAfterTheRetryOfTheLoser() {
-    assertThat(conflicts.checkRun(LOSER, createWriteset(1))).isNull();
-    assertThat(conflicts.checkRun(WINNER, createWriteset(1))).isNull();
+    assertThat(conflicts.checkRun(LOSER, createWriteset(1), true)).isNull();
+    assertThat(conflicts.checkRun(WINNER, createWriteset(1), true)).isNull();
+  }
+
+  @Test
+  void aNewcomerThatCannotYieldLosesOnlyARealConflict() {
+    assertThat(conflicts.checkRun(WINNER, createWriteset(1), false)).isNull();
+    assertThat(conflicts.checkRun(WINNER, createWriteset(0), false)).isEqualTo("shows");
   }
 
   @Test
   void aLoserWithoutARetryExpires() {
     nowNanos += Duration.ofMinutes(1).toNanos();
-    assertThat(conflicts.checkRun(WINNER, createWriteset(1))).isNull();
+    assertThat(conflicts.checkRun(WINNER, createWriteset(1), true)).isNull();
   }
 
   private static Writeset createWriteset(long snapshotVersion) {
