@@ -26,11 +26,11 @@ import io.lazyrep.replica.apply.ApplyPacing;
 import io.lazyrep.replica.apply.StreamApplier;
 import io.lazyrep.replica.contention.HomeAdmission;
 import io.lazyrep.replica.contention.HomeHandover;
-import io.lazyrep.replica.contention.LockReleaseOrder;
 import io.lazyrep.replica.contention.SemaphoreTable;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineCorruptionException;
 import io.lazyrep.replica.engine.EngineUnavailableException;
+import io.lazyrep.replica.execution.DelayedAborts;
 import io.lazyrep.replica.execution.DispatcherConnection;
 import io.lazyrep.replica.lease.HomeRole;
 import io.lazyrep.replica.rebuild.ImageService;
@@ -87,7 +87,7 @@ public final class ReplicaAgent {
   private final SemaphoreTable semaphores;
   private final HomeRole homeRole;
   private final HomeAdmission homeAdmission;
-  private final LockReleaseOrder lockReleaseOrder;
+  private final DelayedAborts delayedAborts;
   private final ApplyPacing pacing;
   private final ApplyLag applyLag;
   private final DistributionSummary batchSizes;
@@ -125,7 +125,7 @@ public final class ReplicaAgent {
     semaphores = new SemaphoreTable(reactor);
     homeRole = new HomeRole(nodeId, reactor, certifier, appliedVersion, this::getSchemaVersion);
     homeAdmission = new HomeAdmission(reactor, () -> isServing && engine.isFull());
-    lockReleaseOrder = new LockReleaseOrder(reactor, certifier, appliedVersion);
+    delayedAborts = new DelayedAborts(reactor);
     pacing = new ApplyPacing(reactor);
     applyLag = new ApplyLag(reactor, metrics);
     batchSizes = metrics.summary("lazyrep.replica.apply_batch_writesets");
@@ -359,7 +359,6 @@ public final class ReplicaAgent {
     sendHeartbeats();
     homeRole.endEpoch("the replica leaves service");
     dispatchers.forEach(DispatcherConnection::failAll);
-    lockReleaseOrder.resetVersion();
   }
 
   private void onHeartbeatTimer() {
@@ -406,7 +405,6 @@ public final class ReplicaAgent {
         pacing.getIdleDelayNanos(),
         isServing && engine.isFull(),
         oldestSnapshotVersion,
-        isServing && engine.isDiskBound(),
         images.hasOpenImage(),
         certifier.hasLeaderContact() && engine.getCallFailure() == null,
         isServing && homeHandover != null && !homeHandover.isComplete());
@@ -508,8 +506,8 @@ public final class ReplicaAgent {
     return homeAdmission;
   }
 
-  public LockReleaseOrder getLockReleaseOrder() {
-    return lockReleaseOrder;
+  public DelayedAborts getDelayedAborts() {
+    return delayedAborts;
   }
 
   public SemaphoreTable getSemaphores() {

@@ -16,6 +16,7 @@ import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.core.writeset.Notification;
 import io.lazyrep.core.writeset.TransactionId;
+import io.lazyrep.core.writeset.Writeset;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,7 +99,11 @@ final class FakeCertifier implements CertifierClient {
 
   @Override
   public Submission certify(
-      Command.Certify command, boolean yieldsToHome, Consumer<Verdict> callback) {
+      TransactionId id,
+      Writeset writeset,
+      SessionId session,
+      List<LockName> requiredLocks,
+      Consumer<Verdict> callback) {
     throw new UnsupportedOperationException();
   }
 

@@ -33,10 +33,6 @@ final class FakeEngine implements Engine {
   boolean failsApply;
   boolean stallsApply;
   boolean hasAbortedTransactions;
-  boolean hasEffects;
-  boolean blocksRuns;
-  int staleWaiterAbortCount;
-  int abortCount;
   int imageBytes;
   long imageBytesRead;
   int openImageCount;
@@ -56,15 +52,10 @@ final class FakeEngine implements Engine {
     return new EngineTransaction() {
       @Override
       public void run(List<Operation> operations, boolean finish) {
-        if (blocksRuns) {
-          return;
-        }
         listener.onComplete(
             new byte[0],
             Completion.of(
-                finish
-                    ? new Outcome.Finished(null, null, false, false)
-                    : new Outcome.Open(hasEffects),
+                finish ? new Outcome.Finished(null, null, false, false) : new Outcome.Open(false),
                 position.version()));
       }
 
@@ -75,14 +66,7 @@ final class FakeEngine implements Engine {
       public void cancel() {}
 
       @Override
-      public void abortStaleWaiters() {
-        staleWaiterAbortCount++;
-      }
-
-      @Override
-      public void abort() {
-        abortCount++;
-      }
+      public void abort() {}
 
       @Override
       public boolean hasEnded() {

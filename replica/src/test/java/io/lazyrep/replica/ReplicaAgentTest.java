@@ -11,7 +11,6 @@ import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.ReplicaRequest;
-import io.lazyrep.core.execution.ReplicaRequest.LockUse;
 import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.TransactionStart;
@@ -238,102 +237,10 @@ class ReplicaAgentTest {
     assertThat(oldestSnapshotVersion).isZero();
     network.runFor(ReplicaRequest.SILENCE_TIMEOUT);
     assertThat(oldestSnapshotVersion).isEqualTo(Long.MAX_VALUE);
-    link.send(new ReplicaRequest.Run(1, null, 0, List.of(), true, LockUse.NONE));
+    link.send(new ReplicaRequest.Run(1, null, 0, List.of(), true));
     runOneSecond();
     assertThat(((Outcome.Aborted) completions.get(1L).outcome()).error().sqlState())
         .isEqualTo("40001");
-  }
-
-  @Test
-  void aWaiterThatFollowsAHoldersRunWaitsForItsReleaseVersion() {
-    startAttempt(1, 0, false);
-    startAttempt(2, 0, false);
-    holdApplyAndCommit();
-    sendLaterRun(1, 0, new LockUse(1, false));
-    sendLaterRun(2, 0, new LockUse(0, true));
-    runOneSecond();
-    assertThat(completions).containsOnlyKeys(1L);
-    adminLink.close();
-    runOneSecond();
-    assertThat(completions.get(2L).snapshotVersion()).isEqualTo(1);
-  }
-
-  @Test
-  void aHolderBesideAWaiterKeepsItsLocksUntilItsReleaseVersion() {
-    startAttempt(1, 0, false);
-    startAttempt(2, 0, false);
-    holdApplyAndCommit();
-    sendLaterRun(2, 1, new LockUse(0, true));
-    sendLaterRun(1, 0, new LockUse(1, false));
-    for (int second = 0; second < 10; second++) {
-      link.send(new ReplicaRequest.KeepAlive());
-      runOneSecond();
-    }
-    assertThat(((Outcome.Aborted) completions.get(1L).outcome()).error().sqlState())
-        .isEqualTo("57P03");
-    assertThat(engine.abortCount).isZero();
-    adminLink.close();
-    runOneSecond();
-    assertThat(engine.abortCount).isOne();
-  }
-
-  @Test
-  void aWaiterThatFollowsAnAbortWaitsForABarrierOfTheReplica() {
-    engine.hasEffects = true;
-    startAttempt(1, 0, false);
-    startAttempt(2, 0, false);
-    holdApplyAndCommit();
-    link.send(new ReplicaRequest.Abort(1));
-    sendLaterRun(2, 0, new LockUse(0, true));
-    runOneSecond();
-    assertThat(engine.abortCount).isOne();
-    assertThat(completions).isEmpty();
-    adminLink.close();
-    runOneSecond();
-    assertThat(completions.get(2L).snapshotVersion()).isEqualTo(1);
-  }
-
-  @Test
-  void anAbortBesideAWaiterWaitsForABarrierOfTheReplica() {
-    abortBesideWaiter();
-    adminLink.close();
-    runOneSecond();
-    assertThat(engine.abortCount).isOne();
-    assertThat(engine.staleWaiterAbortCount).isZero();
-  }
-
-  @Test
-  void anAbortOnAStalledReplicaAbortsTheStaleWaiters() {
-    abortBesideWaiter();
-    link.send(new ReplicaRequest.KeepAlive());
-    runOneSecond();
-    runOneSecond();
-    assertThat(engine.abortCount).isOne();
-    assertThat(engine.staleWaiterAbortCount).isOne();
-  }
-
-  private void abortBesideWaiter() {
-    engine.hasEffects = true;
-    startAttempt(1, 0, false);
-    startAttempt(2, 0, false);
-    runOneSecond();
-    engine.blocksRuns = true;
-    sendLaterRun(2, 0, new LockUse(0, true));
-    holdApplyAndCommit();
-    link.send(new ReplicaRequest.Abort(1));
-    runOneSecond();
-    assertThat(engine.abortCount).isZero();
-  }
-
-  private void holdApplyAndCommit() {
-    adminLink.send(new ReplicaAdminRequest.HoldApply("seats"));
-    runOneSecond();
-    certifier.commit("seats", false);
-    completions.clear();
-  }
-
-  private void sendLaterRun(long attemptId, long requiredVersion, LockUse lockUse) {
-    link.send(new ReplicaRequest.Run(attemptId, null, requiredVersion, List.of(), false, lockUse));
   }
 
   private void startAttempt(long attemptId, long requiredVersion) {
@@ -350,7 +257,7 @@ class ReplicaAgentTest {
             false,
             false,
             TransactionStart.Mode.NORMAL);
-    link.send(new ReplicaRequest.Run(attemptId, start, 0, List.of(), finish, LockUse.NONE));
+    link.send(new ReplicaRequest.Run(attemptId, start, 0, List.of(), finish));
   }
 
   private void runOneSecond() {

@@ -11,7 +11,6 @@ import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.Role;
-import io.lazyrep.core.large.LargeRecord;
 import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.runtime.LinkHandler;
 import io.lazyrep.core.runtime.Reactor;
@@ -19,7 +18,6 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -33,18 +31,12 @@ final class ClientService {
   /** A shorter interval shortens commits, and costs packets and CPU on every node. */
   private static final Duration MIN_ENTRY_INTERVAL = Duration.ofMillis(2);
 
-  private static final Duration HOME_LEASE = Duration.ofSeconds(4);
-
-  /** Has no effect, and marks the position of a {@link Command.ClaimHome} in the log. */
-  private static final Command CLAIM_MARKER = new Command.DropCounters(List.of());
-
   /** What exists only while this node leads. */
   private static final class Leadership {
     final long term;
     final ProposalQueue proposals;
     final UploadAdmission uploads = new UploadAdmission(Runtime.getRuntime().maxMemory());
     long recordedSecond = Long.MIN_VALUE;
-    final HomeTable homes = new HomeTable(HOME_LEASE.dividedBy(LEASE_TICK));
 
     /** The ticks for which each holder of a lease has sent nothing. */
     final Map<Long, Integer> silentTicks = new HashMap<>();
@@ -115,9 +107,6 @@ final class ClientService {
   }
 
   void sendResult(LogEntry.Request request, CommandResult result) {
-    if (leadership != null && request.command().equals(CLAIM_MARKER)) {
-      leadership.homes.confirmClaim();
-    }
     if (leadership != null) {
       leadership.uploads.recordApplied(request.command().unwrap());
     }
@@ -153,7 +142,6 @@ final class ClientService {
     if (leadership == null) {
       return;
     }
-    leadership.homes.tick();
     Set<Long> holders = state.get().getLeaseHolders();
     Map<Long, Integer> silentTicks = leadership.silentTicks;
     silentTicks.keySet().retainAll(holders);
@@ -163,22 +151,6 @@ final class ClientService {
         proposeCommand(new Command.RevokeClient(clientId));
       }
     }
-  }
-
-  /** Returns the command to log for {@code command}. */
-  private static Command resolveHoming(Command command, HomeTable homes) {
-    if (command instanceof Command.ClaimHome claim) {
-      homes.addClaim(claim);
-      return CLAIM_MARKER;
-    } else if (command instanceof Command.CertifyUnlessHomed conditional) {
-      Command.Certify certify = conditional.certify();
-      // A large transaction has locked its keys, so the writers at the home wait for it.
-      return homes.accessesHomedTable(certify.writeset())
-              && !LargeRecord.isLargeRecord(certify.writeset().changes())
-          ? new Command.Abort(certify.id(), Verdict.Cause.CONFLICT)
-          : certify;
-    }
-    return command;
   }
 
   /** Replaces a writeset with its logged refusal when there is no room for it. */
@@ -232,7 +204,7 @@ final class ClientService {
         return;
       }
       recordTime(current);
-      Command command = admitCommand(resolveHoming(submit.command(), current.homes), current);
+      Command command = admitCommand(submit.command(), current);
       current.proposals.addRequest(new LogEntry.Request(clientId, submit.requestId(), command));
     }
 
@@ -258,9 +230,7 @@ final class ClientService {
                   new CertifierResponse.LeaderBarrier(
                       request.round(),
                       term,
-                      leadership == null
-                          ? barrier
-                          : barrier.withHoming(leadership.homes.getConfirmed()),
+                      barrier,
                       state.get().findMissingLocks(request.checkedLocks())));
             }
           });

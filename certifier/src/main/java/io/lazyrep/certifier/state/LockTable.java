@@ -13,7 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** The advisory locks and fences of all sessions. */
+/** The advisory locks of all sessions, and the fences in the logs of formats 1 to 4. */
 final class LockTable {
   /** One mode of one lock that one session holds. */
   record Grant(LockName name, SessionId session, boolean shared) {}

@@ -36,7 +36,8 @@ public final class KnownSettings {
           PostgresSettings.WRITESETS_PER_LANE);
 
   /** The files of earlier releases can contain these keys, which have no effect. */
-  private static final Set<String> RETIRED_KEYS = Set.of("dispatcher.deadlock_timeout_ms");
+  private static final Set<String> RETIRED_KEYS =
+      Set.of("dispatcher.deadlock_timeout_ms", "dispatcher.fence_idle_timeout_ms");
 
   private KnownSettings() {}
 

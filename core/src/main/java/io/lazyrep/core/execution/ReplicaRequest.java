@@ -31,7 +31,7 @@ public sealed interface ReplicaRequest {
    *
    * @param start present in the first Run of an attempt
    * @param requiredVersion delays a later Run until the replica has applied it, for a statement at
-   *     READ COMMITTED or after a fence; otherwise 0
+   *     READ COMMITTED or for one that takes the snapshot; otherwise 0
    * @param finish whether to end the transaction after the operations and return its writeset
    * @param home present in every Run under the lease. An attempt at snapshot isolation may have it
    *     only from a later Run on.
@@ -42,7 +42,6 @@ public sealed interface ReplicaRequest {
       long requiredVersion,
       List<Operation> operations,
       boolean finish,
-      LockUse lockUse,
       @Nullable HomeRequest home)
       implements ReplicaRequest {
     /** Creates a Run outside the lease. */
@@ -51,32 +50,19 @@ public sealed interface ReplicaRequest {
         @Nullable TransactionStart start,
         long requiredVersion,
         List<Operation> operations,
-        boolean finish,
-        LockUse lockUse) {
-      this(attemptId, start, requiredVersion, operations, finish, lockUse, null);
+        boolean finish) {
+      this(attemptId, start, requiredVersion, operations, finish, null);
     }
-  }
-
-  /**
-   * How a {@link Run} takes part in the handover of row and table locks.
-   *
-   * @param releaseVersion the version of the Run's barrier if the attempt holds locks, which an
-   *     error would release; otherwise 0. Their next holder at READ COMMITTED must see it.
-   * @param mayWait whether the Run can wait for a lock at READ COMMITTED, and then query
-   */
-  record LockUse(long releaseVersion, boolean mayWait) {
-    public static final LockUse NONE = new LockUse(0, false);
   }
 
   /** Rolls the attempt back in any state. No reply, and a Run in flight gets no Done. */
   record Abort(long attemptId) implements ReplicaRequest {}
 
   /**
-   * Aborts an attempt that has no Run in flight, with {@code requiredVersion} as its {@link
-   * LockUse#releaseVersion}, or 0 if no barrier has returned. A later {@link Abort} has no effect.
-   * The reply is a Done, after which no new statement at home sees the attempt's locks.
+   * Aborts an attempt under the lease that has no Run in flight. A later {@link Abort} has no
+   * effect. The reply is a Done, after which no new statement at home sees the attempt's locks.
    */
-  record RollBack(long attemptId, long requiredVersion) implements ReplicaRequest {}
+  record RollBack(long attemptId) implements ReplicaRequest {}
 
   /**
    * Cancels the Run in flight, which then ends with 57014 unless it was about to complete. A COPY
@@ -85,28 +71,10 @@ public sealed interface ReplicaRequest {
   record Cancel(long attemptId) implements ReplicaRequest {}
 
   /**
-   * The Run in flight has delayed the writers of a fenced table for long. The transactions whose
-   * locks it waits for at two consecutive requests are aborted. No reply.
-   */
-  record AbortBlockers(long attemptId) implements ReplicaRequest {}
-
-  /**
    * Commits an attempt that awaits its verdict, as {@code version} if it has a writeset. A replica
    * commits no temporary table or held cursor without it. The reply is a Done.
    */
   record Resolve(long attemptId, long version) implements ReplicaRequest {}
-
-  /**
-   * The preview of an attempt at home is being submitted. The attempt continues as if a finish had
-   * returned it. No reply.
-   */
-  record SubmitPreview(long attemptId) implements ReplicaRequest {}
-
-  /**
-   * The writeset of an attempt at home, which awaits no verdict, committed as {@code version}. Any
-   * other verdict is an Abort. Until either arrives the attempt keeps its locks. No reply.
-   */
-  record Settle(long attemptId, long version) implements ReplicaRequest {}
 
   /**
    * Makes the home submit the writeset of a finished attempt under the lease. The reply is Decided,
@@ -141,9 +109,6 @@ public sealed interface ReplicaRequest {
     }
   }
 
-  /** From its next Run on, an open attempt behaves as if it had started at home. No reply. */
-  record KeepLocks(long attemptId) implements ReplicaRequest {}
-
   /** Ends an attempt's wait for admission at home, if the engine has a connection. No reply. */
   record Admit(long attemptId) implements ReplicaRequest {}
 
@@ -155,7 +120,7 @@ public sealed interface ReplicaRequest {
       implements ReplicaRequest {}
 
   /**
-   * Finds the tables that a session may fence, once {@code requiredVersion} is applied. The reply
+   * Finds the tables that a session may lease, once {@code requiredVersion} is applied. The reply
    * is TablesResolved.
    *
    * @param attemptId the session's open attempt, whose settings override {@code state}, or 0

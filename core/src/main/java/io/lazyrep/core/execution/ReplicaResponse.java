@@ -29,7 +29,6 @@ public sealed interface ReplicaResponse {
    * @param isFull whether a further interactive transaction would wait for a connection
    * @param oldestSnapshotVersion the applied version at the start of its oldest open transaction,
    *     or {@code Long.MAX_VALUE} without one
-   * @param isDiskBound whether the engine has recently read many pages from disk
    * @param hasOpenImage whether it is being copied or checksummed, for a backup or a rebuild
    * @param hasLeaderContact false if no certifier leader answers it, or if it cannot pass the
    *     answers to sequence and lock calls on to its engine. Dispatchers then prefer any other
@@ -44,7 +43,6 @@ public sealed interface ReplicaResponse {
       long idleDelayNanos,
       boolean isFull,
       long oldestSnapshotVersion,
-      boolean isDiskBound,
       boolean hasOpenImage,
       boolean hasLeaderContact,
       boolean keepsHome)

@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
  * mode takes it exclusively. Other lock modes and DDL do not, and so conflict with no such reader.
  */
 public final class ReadLocks {
-  /** As a suffix, it orders the fence of a read lock after that of its table. */
   private static final String SUFFIX = " (read lock)";
 
   private ReadLocks() {}

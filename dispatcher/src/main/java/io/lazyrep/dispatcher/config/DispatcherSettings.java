@@ -60,11 +60,6 @@ public final class DispatcherSettings {
           "dispatcher.admission_timeout_ms",
           1_000,
           "How long an update is delayed by apply lag before it gets 57P03.");
-  public static final Setting<Duration> FENCE_IDLE_TIMEOUT =
-      Setting.ofMillis(
-          "dispatcher.fence_idle_timeout_ms",
-          2_000,
-          "How long an idle transaction with DDL, TRUNCATE or LOCK TABLE keeps other writers of its tables from committing, and how long such a statement waits before it aborts the transactions that block it.");
 
   public static final Setting<Integer> OLD_SNAPSHOT_VERSIONS =
       Setting.ofInt(
@@ -100,8 +95,7 @@ public final class DispatcherSettings {
           COMMIT_TIMEOUT,
           REPLICA_TIMEOUT,
           TARGET_LAG,
-          ADMISSION_TIMEOUT,
-          FENCE_IDLE_TIMEOUT);
+          ADMISSION_TIMEOUT);
 
   private DispatcherSettings() {}
 }

@@ -1,15 +1,9 @@
 package io.lazyrep.dispatcher.config;
 
 import io.lazyrep.core.config.ClusterConfig;
-import java.time.Duration;
 
 /** The parsed timeouts of {@link DispatcherSettings}. */
-public record Timeouts(
-    long startNanos,
-    long commitNanos,
-    long replicaNanos,
-    long admissionNanos,
-    Duration briefLeaseIdle) {
+public record Timeouts(long startNanos, long commitNanos, long replicaNanos, long admissionNanos) {
   /** A large writeset gets more time, as if it were replicated at 10 MB/s. */
   private static final long COMMIT_NANOS_PER_BYTE = 100;
 
@@ -25,7 +19,6 @@ public record Timeouts(
         config.get(DispatcherSettings.START_TIMEOUT).toNanos(),
         config.get(DispatcherSettings.COMMIT_TIMEOUT).toNanos(),
         config.get(DispatcherSettings.REPLICA_TIMEOUT).toNanos(),
-        config.get(DispatcherSettings.ADMISSION_TIMEOUT).toNanos(),
-        config.get(DispatcherSettings.FENCE_IDLE_TIMEOUT));
+        config.get(DispatcherSettings.ADMISSION_TIMEOUT).toNanos());
   }
 }

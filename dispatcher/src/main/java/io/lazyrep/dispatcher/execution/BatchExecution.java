@@ -42,8 +42,6 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
   /** The result of an update is held up to this size, so that the update can be retried. */
   private static final int HELD_UPDATE_BYTES = 1 << 20;
 
-  private static final long BLOCKER_REQUEST_INTERVAL_NANOS = 250_000_000;
-
   final ClusterAccess cluster;
   final SessionContext session;
   final Transaction transaction;
@@ -63,8 +61,6 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
   final RunDispatcher runs;
   final ReplyHandler replies;
   final CommitHandler commits;
-
-  private long lastBlockerRequestNanos;
 
   /** Present once the batch has lost a conflict. */
   private @Nullable ConflictRecovery recovery;
@@ -98,7 +94,6 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
     lease = (LeasePlacement) transaction.getPlacement();
     arrivalNanos = cluster.getNanoTime();
     previousSubmissionNumber = session.getCommits().getLastNumber();
-    lastBlockerRequestNanos = arrivalNanos;
     transaction.recordBatchArrival(arrivalNanos);
     machine = new ExecutionStateMachine(cluster.scheduler(), cluster.metrics());
     preconditions =
@@ -180,7 +175,6 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
     if (state.phase() == Phase.ENDED) {
       return;
     }
-    limitLockWait(nowNanos);
     SqlError timeout =
         transaction.contention.awaitsPermit()
             ? retryPolicy.findExpiredTimeout(session)
@@ -224,28 +218,6 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
       } else if (isLate && attempt.isHeldBack()) {
         fail(ClusterErrors.NO_FRESH_REPLICA);
       }
-    }
-  }
-
-  /** The writers of its busy tables must not wait for a transaction that blocks it. */
-  private void limitLockWait(long nowNanos) {
-    if (nowNanos - arrivalNanos < cluster.timeouts().briefLeaseIdle().toNanos()
-        || nowNanos - lastBlockerRequestNanos < BLOCKER_REQUEST_INTERVAL_NANOS) {
-      return;
-    }
-    lastBlockerRequestNanos = nowNanos;
-    if (!lease.delaysWriters()) {
-      return;
-    }
-    ExecutionState state = machine.getState();
-    Attempt attempt = state.findAttempt();
-    if (state instanceof Starting starting) {
-      starting.hedgedExecution().abortBlockers();
-    } else if (state instanceof Replaying replaying
-        && replaying.replay().getHedgedExecution() != null) {
-      replaying.replay().getHedgedExecution().abortBlockers();
-    } else if (attempt != null) {
-      attempt.abortBlockers();
     }
   }
 

@@ -199,12 +199,6 @@ public final class HedgedExecution implements Attempt.Listener {
     return transaction.getPlacement().hasLostHome(home);
   }
 
-  public void abortBlockers() {
-    if (newer != null) {
-      newer.abortBlockers();
-    }
-  }
-
   /** Aborts the attempts, none of which has replied. */
   public void abort() {
     discard(newer);

@@ -168,8 +168,7 @@ public final class Attempt {
       return;
     }
     sendRequest(
-        new ReplicaRequest.Run(
-            id, start, laterRequiredVersion, operations, finish, ReplicaRequest.LockUse.NONE, home),
+        new ReplicaRequest.Run(id, start, laterRequiredVersion, operations, finish, home),
         runListener);
   }
 
@@ -277,10 +276,6 @@ public final class Attempt {
     sendIfOpen(new ReplicaRequest.Admit(id));
   }
 
-  public void abortBlockers() {
-    sendIfOpen(new ReplicaRequest.AbortBlockers(id));
-  }
-
   public boolean isReadCommitted() {
     return isReadCommitted;
   }
@@ -305,7 +300,7 @@ public final class Attempt {
                 });
     requiredVersion = 0;
     sendRequest(
-        new ReplicaRequest.RollBack(id, 0),
+        new ReplicaRequest.RollBack(id),
         new Listener() {
           @Override
           public void onOutput(Attempt attempt, byte[] messages) {}

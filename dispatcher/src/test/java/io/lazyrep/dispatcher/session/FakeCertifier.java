@@ -133,8 +133,11 @@ final class FakeCertifier implements CertifierClient {
 
   @Override
   public Submission certify(
-      Command.Certify command, boolean yieldsToHome, Consumer<Verdict> callback) {
-    TransactionId id = command.id();
+      TransactionId id,
+      Writeset writeset,
+      SessionId session,
+      List<LockName> requiredLocks,
+      Consumer<Verdict> callback) {
     submittedIds.add(id);
     boolean isReceived = hasQuorum;
     Cancellable reply =
@@ -143,12 +146,10 @@ final class FakeCertifier implements CertifierClient {
                 verdicts.computeIfAbsent(
                     id,
                     key ->
-                        findLeasedTable(command.writeset()).isPresent()
+                        findLeasedTable(writeset).isPresent()
                             ? createAbort(
-                                Verdict.Cause.LEASED,
-                                findLeasedTable(command.writeset()).orElseThrow())
-                            : decide(
-                                command.writeset(), command.session(), command.requiredLocks())),
+                                Verdict.Cause.LEASED, findLeasedTable(writeset).orElseThrow())
+                            : decide(writeset, session, requiredLocks)),
             losesVerdicts ? verdict -> {} : callback);
     return () -> {
       reply.cancel();

@@ -171,7 +171,6 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
                   .filter(version -> version >= 0)
                   .min()
                   .orElse(Long.MAX_VALUE),
-              false,
               hasOpenImage,
               true,
               false));

@@ -403,8 +403,7 @@ public final class PostgresEngine implements Engine {
     return run.executor != null && run.executor.isFull();
   }
 
-  @Override
-  public boolean isDiskBound() {
+  private boolean isDiskBound() {
     Prefetcher prefetcher = run.prefetcher;
     return prefetcher != null && prefetcher.isDiskBound();
   }

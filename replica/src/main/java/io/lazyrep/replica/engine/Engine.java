@@ -137,11 +137,6 @@ public interface Engine extends AutoCloseable {
     return false;
   }
 
-  /** Whether the database has recently read many pages from disk. */
-  default boolean isDiskBound() {
-    return false;
-  }
-
   /** False while a separate database server is paused or hangs, before that counts as a failure. */
   default boolean isResponsive() {
     return true;

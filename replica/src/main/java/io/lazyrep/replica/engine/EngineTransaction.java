@@ -39,15 +39,7 @@ public interface EngineTransaction {
   /** The agent is submitting the finished writeset, which can now appear in the stream. */
   default void prepareCommit() {}
 
-  /** See {@code ReplicaRequest.KeepLocks}. */
-  default void keepLocks() {}
-
-  /** See {@code ReplicaRequest.SubmitPreview}. */
-  default void submitPreview() {
-    abort();
-  }
-
-  /** See {@code ReplicaRequest.Settle}. The transaction then ends by itself. */
+  /** Its writeset has committed as {@code version} under the lease. It then ends by itself. */
   default void commitInPlace(long version) {
     abort();
   }
@@ -59,15 +51,6 @@ public interface EngineTransaction {
 
   /** Cancels the running or queued operations. */
   void cancel();
-
-  /** See {@code ReplicaRequest.AbortBlockers}. An engine without lock waits does nothing. */
-  default void abortBlockers() {}
-
-  /**
-   * Precedes a release of its locks on a replica that lags. Aborts the statements at READ COMMITTED
-   * that have waited for them, and would miss a commit.
-   */
-  default void abortStaleWaiters() {}
 
   /** Rolls back in any state and releases the connection. The listener gets no further call. */
   void abort();

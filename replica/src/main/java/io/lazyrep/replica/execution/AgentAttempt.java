@@ -16,7 +16,6 @@ import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.replica.ReplicaAgent;
 import io.lazyrep.replica.contention.HomeAdmission;
-import io.lazyrep.replica.contention.LockReleaseOrder;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
 import io.lazyrep.replica.lease.LeasedTransaction;
@@ -39,14 +38,8 @@ final class AgentAttempt implements TransactionListener {
           SqlError.SERIALIZATION_FAILURE,
           "the transaction was aborted because its replica cannot reach the certifiers");
 
-  private static final SqlError RELEASE_VERSION_NOT_APPLIED =
-      SqlError.of(
-          SqlError.CANNOT_CONNECT_NOW,
-          "the replica has not applied the commits that the next holder of a lock must see");
-
   private static final Outcome HOME_LOST =
       new Outcome.SessionLost("its replica is no longer the home");
-  private static final Duration RELEASE_VERSION_TIMEOUT = Duration.ofSeconds(5);
 
   private static final long MAX_CHECKS_WITHOUT_LEADER =
       Duration.ofSeconds(3).dividedBy(ReplicaResponse.HEARTBEAT_INTERVAL);
@@ -75,12 +68,10 @@ final class AgentAttempt implements TransactionListener {
   private @Nullable Consumer<Boolean> lockCallback;
   private Cancellable lockResultDelay = () -> {};
   private @Nullable Cancellable cancelDelay;
-  private ReplicaRequest.LockUse lockUse = ReplicaRequest.LockUse.NONE;
   private long beginVersion;
   private long checksWithoutLeader;
   private long unacknowledgedBytes;
   private boolean isOutputPaused;
-  private boolean isAtHome;
   private boolean isRunning;
   private boolean isFinishing;
   private boolean isResolving;
@@ -89,10 +80,6 @@ final class AgentAttempt implements TransactionListener {
   private boolean hasCopyFailed;
   private boolean isCancelRequested;
   private boolean wasQueued;
-  private boolean isStartedWaiter;
-
-  /** Whether its client can rely on locks of a completed Run. */
-  private boolean mayHoldLocks;
 
   /** The engine's abort can be delayed, and its results are discarded meanwhile. */
   private boolean isAborted;
@@ -103,11 +90,9 @@ final class AgentAttempt implements TransactionListener {
     this.start = start;
     this.agent = agent;
     this.connection = connection;
-    isAtHome = start.isAtHome();
   }
 
   void run(ReplicaRequest.Run run) {
-    lockUse = run.lockUse();
     setRunning(true);
     isFinishing = run.finish();
     deferredResponses.forEach(this::sendResponse);
@@ -116,7 +101,7 @@ final class AgentAttempt implements TransactionListener {
     if (home != null && lease == null) {
       lease = agent.getHomeRole().createTransaction(home.epoch(), new LeaseEvents());
     }
-    if (start.isAtHome() && !start.isPinned() && ticket == null) {
+    if (run.start() != null && home != null && !start.isPinned()) {
       ticket = agent.getHomeAdmission().createTicket(() -> isRunning, () -> awaitVersion(run));
       holdBack = ticket;
       ticket.request();
@@ -128,44 +113,20 @@ final class AgentAttempt implements TransactionListener {
   private void awaitVersion(ReplicaRequest.Run run) {
     long requiredVersion = Math.max(start.requiredVersion(), run.requiredVersion());
     if (requiredVersion <= agent.getAppliedVersion().get()) {
-      awaitReleaseVersion(run);
+      awaitDelayedAborts(run);
     } else {
-      holdBack = agent.getAppliedVersion().runAt(requiredVersion, () -> awaitReleaseVersion(run));
+      holdBack = agent.getAppliedVersion().runAt(requiredVersion, () -> awaitDelayedAborts(run));
     }
   }
 
-  /** The dispatcher does not know of this wait, so its timeout is here. */
-  private void awaitReleaseVersion(ReplicaRequest.Run run) {
-    LockReleaseOrder order = agent.getLockReleaseOrder();
-    setStartedWaiter(lockUse.mayWait());
-    CompletableFuture<Void> ready = order.addRun(lockUse);
-    if (lease == null && mayHoldLocks && lacksReleaseVersion(run)) {
-      ready = CompletableFuture.allOf(ready, addUnversionedRelease());
-    }
-    if (isAtHome || start.isPinned()) {
-      // NOWAIT would see the locks of an aborted attempt, and a pinned session needs its backend.
-      ready = CompletableFuture.allOf(ready, order.getDelayedAborts());
-    }
-    if (ready.isDone()) {
+  /** NOWAIT would see the locks of an aborted attempt, and a pinned session needs its backend. */
+  private void awaitDelayedAborts(ReplicaRequest.Run run) {
+    CompletableFuture<Void> aborts = agent.getDelayedAborts().getCompletion();
+    if (aborts.isDone() || (lease == null && !start.isPinned())) {
       awaitLease(run);
-      return;
+    } else {
+      holdBack = runAfter(aborts, () -> awaitLease(run));
     }
-    Cancellable timer =
-        agent
-            .getScheduler()
-            .schedule(RELEASE_VERSION_TIMEOUT, () -> fail(RELEASE_VERSION_NOT_APPLIED));
-    Cancellable wait =
-        runAfter(
-            ready,
-            () -> {
-              timer.cancel();
-              awaitLease(run);
-            });
-    holdBack =
-        () -> {
-          timer.cancel();
-          wait.cancel();
-        };
   }
 
   private void awaitLease(ReplicaRequest.Run run) {
@@ -176,33 +137,6 @@ final class AgentAttempt implements TransactionListener {
     holdBack = lease::withdrawRequest;
     lease.admitRequest(
         Objects.requireNonNull(run.home()), run.operations(), isCopying, () -> runInEngine(run));
-  }
-
-  /** A commit at snapshot isolation can have the version of an earlier barrier. */
-  private boolean lacksReleaseVersion(ReplicaRequest.Run run) {
-    if (run.finish()) {
-      return lockUse.releaseVersion() == 0 || !start.isReadCommitted();
-    }
-    return lockUse.releaseVersion() == 0
-        && !run.operations().stream().allMatch(Operation.CopyData.class::isInstance);
-  }
-
-  /** Returns a future after which the attempt may release the locks of its completed Runs. */
-  private CompletableFuture<Void> addUnversionedRelease() {
-    if (lease != null) {
-      return lease.passGate();
-    }
-    // The applier can wait for the backend of an attempt that is being resolved.
-    if (!mayHoldLocks
-        || transaction == null
-        || transaction.hasEnded()
-        || isResolving
-        || !agent.isServing()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return agent
-        .getLockReleaseOrder()
-        .addUnversionedRelease(isStartedWaiter, transaction::abortStaleWaiters);
   }
 
   /** Runs {@code task} outside the callbacks of {@code future}, which would hide its exceptions. */
@@ -223,13 +157,9 @@ final class AgentAttempt implements TransactionListener {
     if (transaction == null) {
       beginVersion = agent.getAppliedVersion().get();
       transaction = agent.getEngine().begin(start, this);
-      if (isAtHome != start.isAtHome()) {
-        transaction.keepLocks();
-      }
     }
     if (lease != null) {
       lease.attach(transaction);
-      isAtHome = true;
     }
     if (isCopying && isCancelRequested) {
       transaction.run(List.of(new Operation.CopyFail(CANCELED.message())), run.finish());
@@ -261,7 +191,7 @@ final class AgentAttempt implements TransactionListener {
 
   /** Whether it can hold locks that a change of the home would void. */
   boolean isOpenAtHome() {
-    return isAtHome && (transaction == null ? !awaitsAdmission() : !transaction.hasEnded());
+    return lease != null && (transaction == null ? !awaitsAdmission() : !transaction.hasEnded());
   }
 
   private boolean awaitsAdmission() {
@@ -291,17 +221,6 @@ final class AgentAttempt implements TransactionListener {
     return transaction;
   }
 
-  void keepLocks() {
-    isAtHome = true;
-    if (transaction != null) {
-      transaction.keepLocks();
-    }
-  }
-
-  boolean isLeased() {
-    return lease != null;
-  }
-
   void submit(ReplicaRequest.Submit request) {
     Writeset writeset = Objects.requireNonNull(Objects.requireNonNull(finishedOutcome).writeset());
     setRunning(true);
@@ -312,7 +231,7 @@ final class AgentAttempt implements TransactionListener {
   }
 
   /** The reply tells whether the client's locks have lasted until its {@code ROLLBACK}. */
-  void rollBackLeased() {
+  void rollBack() {
     CompletableFuture<Void> confirmed =
         transaction == null ? CompletableFuture.completedFuture(null) : transaction.confirmLocks();
     Outcome lost = new Outcome.Aborted(DispatcherConnection.ATTEMPT_LOST);
@@ -327,17 +246,7 @@ final class AgentAttempt implements TransactionListener {
     if (!isAborted) {
       abort();
     }
-    runAfter(
-        agent.getLockReleaseOrder().getDelayedAborts(), () -> connection.sendOutcome(id, outcome));
-  }
-
-  void submitPreview() {
-    Objects.requireNonNull(transaction).submitPreview();
-  }
-
-  void settle(long version) {
-    end();
-    Objects.requireNonNull(transaction).commitInPlace(version);
+    runAfter(agent.getDelayedAborts().getCompletion(), () -> connection.sendOutcome(id, outcome));
   }
 
   /** A COPY whose Run does not fail, or that is between two Runs, fails in the next one. */
@@ -362,23 +271,17 @@ final class AgentAttempt implements TransactionListener {
     if (cancelDelay != null) {
       return;
     }
-    CompletableFuture<Void> release = addUnversionedRelease();
-    if (release.isDone()) {
+    CompletableFuture<Void> passage = lease == null ? null : lease.passGate();
+    if (passage == null || passage.isDone()) {
       running.cancel();
     } else {
       cancelDelay =
           runAfter(
-              release,
+              passage,
               () -> {
                 cancelDelay = null;
                 running.cancel();
               });
-    }
-  }
-
-  void abortBlockers() {
-    if (isRunning && transaction != null) {
-      transaction.abortBlockers();
     }
   }
 
@@ -401,12 +304,6 @@ final class AgentAttempt implements TransactionListener {
     abort();
   }
 
-  /** Aborts after the wait for {@code releaseVersion}, which is 0 if no barrier has returned. */
-  void rollBack(long releaseVersion) {
-    mayHoldLocks &= releaseVersion == 0;
-    abort();
-  }
-
   void abort() {
     isAborted = true;
     setRunning(false);
@@ -419,15 +316,7 @@ final class AgentAttempt implements TransactionListener {
     if (lease != null) {
       abortLeased(lease);
     } else if (transaction != null) {
-      // A Run that has not reached the engine still holds the locks of the earlier ones.
-      long version =
-          holdBack == null ? 0 : agent.getLockReleaseOrder().addRelease(lockUse.releaseVersion());
-      Runnable abort = transaction::abort;
-      agent
-          .getAppliedVersion()
-          .runAt(
-              version,
-              () -> agent.getLockReleaseOrder().abortAfter(addUnversionedRelease(), abort));
+      transaction.abort();
     }
   }
 
@@ -438,7 +327,7 @@ final class AgentAttempt implements TransactionListener {
       leased.close();
     } else {
       agent
-          .getLockReleaseOrder()
+          .getDelayedAborts()
           .abortAfter(
               leased.passGate(),
               () -> {
@@ -499,8 +388,6 @@ final class AgentAttempt implements TransactionListener {
       return;
     }
     isCopying = completion.outcome() instanceof Outcome.CopyIn;
-    mayHoldLocks |=
-        !isFinishing && !(completion.outcome() instanceof Outcome.Open open && !open.hasEffects());
     if (awaitsDecision || (isCopying && lockCallback != null)) {
       deferredCompletion = () -> onComplete(messages, completion);
       return;
@@ -513,7 +400,7 @@ final class AgentAttempt implements TransactionListener {
       connection.addPinnedSession(start.session());
     }
     lockResultDelay.cancel();
-    if (isAtHome) {
+    if (lease != null) {
       agent.expectCommit();
     }
     if (endsAttempt(completion.outcome())) {
@@ -581,7 +468,7 @@ final class AgentAttempt implements TransactionListener {
 
   private boolean endsAttempt(Outcome outcome) {
     if (outcome instanceof Outcome.Finished finished) {
-      boolean keepsLocks = isAtHome && finished.writeset() != null;
+      boolean keepsLocks = lease != null && finished.writeset() != null;
       return isResolving || !(finished.awaitsVerdict() || keepsLocks);
     }
     if (outcome instanceof Outcome.LeaseRefused refused) {
@@ -600,15 +487,7 @@ final class AgentAttempt implements TransactionListener {
     }
   }
 
-  private void setStartedWaiter(boolean startedWaiter) {
-    if (isStartedWaiter != startedWaiter) {
-      isStartedWaiter = startedWaiter;
-      agent.getLockReleaseOrder().changeStartedWaiterCount(startedWaiter ? 1 : -1);
-    }
-  }
-
   private void setRunning(boolean running) {
-    setStartedWaiter(false);
     if (cancelDelay != null) {
       cancelDelay.cancel();
       cancelDelay = null;
@@ -617,9 +496,6 @@ final class AgentAttempt implements TransactionListener {
       isRunning = running;
       checksWithoutLeader = 0;
       connection.changeQueueLength(running ? 1 : -1);
-      if (lockUse.mayWait()) {
-        agent.getLockReleaseOrder().changeWaiterCount(running ? 1 : -1);
-      }
     }
   }
 

@@ -100,18 +100,10 @@ public final class DispatcherConnection
       agent.getHomeRole().getDrains().onDrained(this, drained.drainId());
     } else if (message instanceof ReplicaRequest.Admit admit) {
       withAttempt(admit.attemptId(), AgentAttempt::admit);
-    } else if (message instanceof ReplicaRequest.KeepLocks keep) {
-      withAttempt(keep.attemptId(), AgentAttempt::keepLocks);
-    } else if (message instanceof ReplicaRequest.SubmitPreview submit) {
-      withAttempt(submit.attemptId(), AgentAttempt::submitPreview);
-    } else if (message instanceof ReplicaRequest.Settle settle) {
-      withAttempt(settle.attemptId(), attempt -> attempt.settle(settle.version()));
     } else if (message instanceof ReplicaRequest.Accept accept) {
       responses.onAccepted(accept.attemptId());
     } else if (message instanceof ReplicaRequest.Cancel cancel) {
       withAttempt(cancel.attemptId(), AgentAttempt::cancel);
-    } else if (message instanceof ReplicaRequest.AbortBlockers request) {
-      withAttempt(request.attemptId(), AgentAttempt::abortBlockers);
     } else if (message instanceof ReplicaRequest.Acknowledge acknowledge) {
       withAttempt(acknowledge.attemptId(), attempt -> attempt.acknowledge(acknowledge.byteCount()));
     } else if (message instanceof ReplicaRequest.LockResult result) {
@@ -332,20 +324,11 @@ public final class DispatcherConnection
 
   private void onRollBack(ReplicaRequest.RollBack request) {
     AgentAttempt attempt = attempts.remove(request.attemptId());
-    if (attempt != null && attempt.isLeased()) {
-      attempt.rollBackLeased();
-      return;
+    if (attempt == null) {
+      sendOutcome(request.attemptId(), new Outcome.Aborted(ATTEMPT_LOST));
+    } else {
+      attempt.rollBack();
     }
-    agent
-        .getAppliedVersion()
-        .runAt(
-            attempt == null ? 0 : agent.getLockReleaseOrder().addRelease(request.requiredVersion()),
-            () -> {
-              if (attempt != null) {
-                attempt.rollBack(request.requiredVersion());
-              }
-              sendOutcome(request.attemptId(), new Outcome.Aborted(ATTEMPT_LOST));
-            });
   }
 
   void sendOutcome(long attemptId, Outcome outcome) {

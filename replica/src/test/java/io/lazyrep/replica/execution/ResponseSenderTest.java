@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class ResponseSenderTest implements Link<ReplicaResponse> {
   private static final Heartbeat HEARTBEAT =
-      new Heartbeat(true, 0, 0, 0, 0, false, 0, false, false, true, false);
+      new Heartbeat(true, 0, 0, 0, 0, false, 0, false, true, false);
 
   private final SimulatedNetwork network = new SimulatedNetwork(1);
   private final SimulatedReactor reactor = network.startNode("replica-1");

@@ -89,20 +89,12 @@ public interface CertifierClient extends AutoCloseable {
    * requiredLocks}. An {@code Expired} verdict on the only transmission is reported as an abort
    * with {@code SNAPSHOT_TOO_OLD}.
    */
-  default Submission certify(
+  Submission certify(
       TransactionId id,
       Writeset writeset,
       SessionId session,
       List<LockName> requiredLocks,
-      Consumer<Verdict> callback) {
-    return certify(new Command.Certify(id, writeset, session, requiredLocks), false, callback);
-  }
-
-  /**
-   * If {@code yieldsToHome}, a small writeset that accesses a homed table gets a {@code CONFLICT}
-   * without a table.
-   */
-  Submission certify(Command.Certify command, boolean yieldsToHome, Consumer<Verdict> callback);
+      Consumer<Verdict> callback);
 
   /** Certifies the writeset of a transaction that has run under the lease. */
   Submission certifyAtHome(Command.Certify command, HomeOrigin origin, Consumer<Verdict> callback);
@@ -113,9 +105,9 @@ public interface CertifierClient extends AutoCloseable {
   /**
    * Tries once to take a lock. It is not counted: a session holds a lock in a mode or does not.
    * This client renews its sessions' locks, and the leader revokes them when the client is silent.
-   * The callback gets {@link #LOCK_BUSY}, {@link #LOCK_CYCLE} or a version. For an advisory lock
-   * that is at least the last commit of a holder in a conflicting mode, and for a fence the last
-   * access of its table. A refused session counts as waiting for the lock until its next lock call.
+   * The callback gets {@link #LOCK_BUSY}, {@link #LOCK_CYCLE} or a version. That is at least the
+   * last commit of a holder in a conflicting mode. A refused session counts as waiting for the lock
+   * until its next lock call.
    */
   void tryLock(SessionId session, LockName name, boolean shared, LongConsumer callback);
 

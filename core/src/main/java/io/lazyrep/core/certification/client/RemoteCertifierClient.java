@@ -20,6 +20,7 @@ import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.core.writeset.Notification;
 import io.lazyrep.core.writeset.TransactionId;
+import io.lazyrep.core.writeset.Writeset;
 import java.security.SecureRandom;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -93,16 +94,13 @@ public final class RemoteCertifierClient implements CertifierClient {
 
   @Override
   public Submission certify(
-      Command.Certify command, boolean yieldsToHome, Consumer<Verdict> callback) {
-    return new WritesetSubmission(
-        reactor,
-        commands,
-        command,
-        payload ->
-            yieldsToHome && payload instanceof Command.Certify certify
-                ? new Command.CertifyUnlessHomed(certify)
-                : (Command) payload,
-        callback);
+      TransactionId id,
+      Writeset writeset,
+      SessionId session,
+      List<LockName> requiredLocks,
+      Consumer<Verdict> callback) {
+    Command.Certify command = new Command.Certify(id, writeset, session, requiredLocks);
+    return new WritesetSubmission(reactor, commands, command, Command.class::cast, callback);
   }
 
   @Override

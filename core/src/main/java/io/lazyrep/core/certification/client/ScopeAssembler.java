@@ -45,7 +45,6 @@ final class ScopeAssembler {
         answer.schemaVersion(),
         answer.tableVersions(),
         scopes,
-        answer.homing(),
         answer.lease());
   }
 

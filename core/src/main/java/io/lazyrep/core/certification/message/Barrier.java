@@ -17,7 +17,6 @@ public record Barrier(
     long schemaVersion,
     Map<String, Long> tableVersions,
     ScopeChanges scopes,
-    Homing homing,
     Lease lease) {
   /** Creates a barrier without a home replica. */
   public Barrier(
@@ -25,7 +24,7 @@ public record Barrier(
       long schemaVersion,
       Map<String, Long> tableVersions,
       ScopeChanges scopes) {
-    this(committedVersion, schemaVersion, tableVersions, scopes, Homing.NONE, Lease.NONE);
+    this(committedVersion, schemaVersion, tableVersions, scopes, Lease.NONE);
   }
 
   /** Creates a barrier that tells nothing about scopes. */
@@ -37,12 +36,8 @@ public record Barrier(
         new ScopeChanges(committedVersion, new long[0]));
   }
 
-  public Barrier withHoming(Homing newHoming) {
-    return new Barrier(committedVersion, schemaVersion, tableVersions, scopes, newHoming, lease);
-  }
-
   public Barrier withLease(Lease newLease) {
-    return new Barrier(committedVersion, schemaVersion, tableVersions, scopes, homing, newLease);
+    return new Barrier(committedVersion, schemaVersion, tableVersions, scopes, newLease);
   }
 
   /** Includes a confined change if it is newer than the request's {@code knownVersion}. */

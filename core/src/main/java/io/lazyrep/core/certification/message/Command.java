@@ -183,19 +183,12 @@ public sealed interface Command {
   @Tag(0x7102)
   record ReadTimes(long firstVersion) implements Command {}
 
-  /**
-   * Homes {@code tables} for a few seconds. The leader logs a command without effect instead.
-   *
-   * @param replicaId becomes the home if there is none, or if that is {@code failedReplicaId}
-   */
+  /** Unused, and never logged. It reserves a tag of format 4. */
   @Tag(0x6801)
   record ClaimHome(String replicaId, String failedReplicaId, List<String> tables)
       implements Command {}
 
-  /**
-   * The leader logs {@code certify}, or an {@link Abort} with the cause {@code CONFLICT} if its
-   * writeset accesses a homed table.
-   */
+  /** Unused, and never logged. It reserves a tag of format 4. */
   @Tag(0x6802)
   record CertifyUnlessHomed(Certify certify) implements Command {}
 

@@ -18,17 +18,12 @@ public sealed interface LockName {
 
   /**
    * While a session holds it, other sessions' writesets that access {@code table} abort with {@code
-   * FENCED}. It lets DDL on a busy table commit. Safety never needs it.
-   *
-   * @param table named as in {@code TableAccess}
+   * FENCED}. Only the logs of format 4 contain it, and their replay needs these verdicts.
    */
   @Tag(0x5c3e)
   record QualifiedFence(String table) implements LockName {}
 
-  /**
-   * Orders the schema changes and truncations of the members of one partition or inheritance tree,
-   * which would conflict at their commits. It delays no other writer. Safety never needs it.
-   */
+  /** A lock without an effect on writesets. Only the logs of format 4 contain it. */
   @Tag(0x5c3f)
   record TableTree(String rootName) implements LockName {}
 }

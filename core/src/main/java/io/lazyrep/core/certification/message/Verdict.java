@@ -12,7 +12,7 @@ public sealed interface Verdict {
    * This id can never commit.
    *
    * @param retryVersion the least snapshot version at which a retry avoids this cause
-   * @param table the table of the conflict or fence, or empty
+   * @param table the table of the conflict, or empty
    * @param key the conflicting key, or 0
    */
   @Tag(0x0a91)
@@ -27,7 +27,7 @@ public sealed interface Verdict {
     CONFLICT,
     SCHEMA_CHANGED,
     SNAPSHOT_TOO_OLD,
-    /** Another session holds a fence on a table that it accessed. */
+    /** An open large transaction is in its way, or a fence in a log of formats 1 to 4. */
     FENCED,
     /** A lock that its session relied on was revoked. */
     LOCK_LOST,

@@ -110,7 +110,7 @@ public final class Prefetcher {
     return connections.getIdleFuture();
   }
 
-  /** Implements {@code Engine.isDiskBound}. */
+  /** Whether the database has recently read many pages from disk. */
   public boolean isDiskBound() {
     return isDiskBound;
   }
