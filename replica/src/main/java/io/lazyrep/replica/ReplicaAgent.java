@@ -180,6 +180,12 @@ public final class ReplicaAgent {
     sendHeartbeats();
   }
 
+  /** See {@link ReplicaRequest.YieldHome}. Returns whether {@code epoch} has ended. */
+  public boolean tryYieldHome(long epoch) {
+    return dispatchers.stream().noneMatch(DispatcherConnection::needsHome)
+        && homeRole.tryEndUnusedEpoch(epoch);
+  }
+
   /** Stops serving and applying. The caller then closes the engine. */
   public void stop() {
     isStopped = true;

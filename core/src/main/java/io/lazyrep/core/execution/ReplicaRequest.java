@@ -89,6 +89,12 @@ public sealed interface ReplicaRequest {
    */
   record AcquireHome(long requestId, long previousEpoch) implements ReplicaRequest {}
 
+  /**
+   * Asks the home to end {@code epoch}, unless a transaction or a pinned session needs it. The
+   * reply is HomeYielded, or Unavailable.
+   */
+  record YieldHome(long requestId, long epoch) implements ReplicaRequest {}
+
   /** The sender has no open writer of the tables of a DrainRequested on another replica. */
   record Drained(long drainId) implements ReplicaRequest {}
 

@@ -95,8 +95,17 @@ public sealed interface ReplicaResponse {
   /** The reply to AcquireHome. Another replica may have become the home of {@code lease}. */
   record HomeNamed(long requestId, Lease lease) implements ReplicaResponse {}
 
+  /** The reply to YieldHome. If {@code hasEpochEnded}, a takeover aborts no transaction. */
+  record HomeYielded(long requestId, boolean hasEpochEnded) implements ReplicaResponse {}
+
   /** The home will lease {@code tables} after a Drained from each link, or after a timeout. */
-  record DrainRequested(long drainId, TableSet tables) implements ReplicaResponse {}
+  record DrainRequested(long drainId, TableSet tables, boolean isBrief)
+      implements ReplicaResponse {}
+
+  /**
+   * The log has answered the request that followed the drain, so later barriers show its result.
+   */
+  record DrainEnded(long drainId) implements ReplicaResponse {}
 
   /** The running statement waits for a LockResult. */
   record LockCalled(long attemptId, LockCall call) implements ReplicaResponse {}

@@ -7,7 +7,8 @@ package io.lazyrep.core.lease;
  * @param accessedTables every table that it can read, write or lock
  * @param isMultiSnapshot whether it can take a snapshot after a lock wait, as a routine, a trigger
  *     or a second statement at READ COMMITTED does
- * @param isBrief whether writers wait for the end of its lease, because a table is busy
+ * @param isBrief whether writers at snapshot isolation wait for the end of its lease
+ * @param hasBusyTable whether those are so many that the transaction must not be idle for long
  * @param analysisVersion the version up to which the footprint is known to be valid, or {@link
  *     #ANY_VERSION}
  */
@@ -17,6 +18,7 @@ public record HomeRequest(
     TableSet accessedTables,
     boolean isMultiSnapshot,
     boolean isBrief,
+    boolean hasBusyTable,
     long analysisVersion) {
   /** The {@code analysisVersion} of a footprint that no schema change can outdate. */
   public static final long ANY_VERSION = Long.MAX_VALUE;

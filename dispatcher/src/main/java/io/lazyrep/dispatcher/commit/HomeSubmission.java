@@ -5,6 +5,7 @@ import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.writeset.TransactionId;
+import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.dispatcher.model.ClusterErrors;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.LeaseTracker;
@@ -42,6 +43,10 @@ public final class HomeSubmission implements Submission, Attempt.VerdictListener
   private final Attempt attempt;
   private final TransactionId id;
   private final boolean awaitsLocalCommit;
+
+  /** False if the commit itself can occupy the applier of a healthy home. */
+  private final boolean isQuickToApply;
+
   private final long timeoutNanos;
   private final Listener listener;
   private State state = State.AWAITING_HOME;
@@ -65,10 +70,9 @@ public final class HomeSubmission implements Submission, Attempt.VerdictListener
     this.listener = listener;
     id = revealedId == null ? cluster.ids().createTransactionId() : revealedId;
     awaitsLocalCommit = finished.awaitsVerdict();
-    timeoutNanos =
-        cluster
-            .timeouts()
-            .computeCommitNanos(Objects.requireNonNull(finished.writeset()).changes().length);
+    Writeset writeset = Objects.requireNonNull(finished.writeset());
+    isQuickToApply = !awaitsLocalCommit && !writeset.changesSchema();
+    timeoutNanos = cluster.timeouts().computeCommitNanos(writeset.changes().length);
   }
 
   @Override
@@ -91,6 +95,9 @@ public final class HomeSubmission implements Submission, Attempt.VerdictListener
     } else if (state == State.AWAITING_HOME
         && attempt.hasTimedOut(nowNanos, cluster.timeouts().replicaNanos(), 0)) {
       attempt.fail(attempt.getReplica().createFailureError());
+    } else if (state == State.AWAITING_HOME && isQuickToApply && leases.findHome() == null) {
+      // A home that has stopped applying still replies to heartbeats.
+      requestEpoch();
     } else if (state == State.AWAITING_VISIBILITY) {
       awaitVisibility();
     }
@@ -138,6 +145,7 @@ public final class HomeSubmission implements Submission, Attempt.VerdictListener
 
   @Override
   public void onHomeLost() {
+    cancelRequest();
     state = State.RESOLVING;
     request =
         cluster
@@ -150,8 +158,14 @@ public final class HomeSubmission implements Submission, Attempt.VerdictListener
     if (leases.getLease().epoch() > attempt.getEpoch()
         || home.getAppliedVersion() >= committedVersion) {
       reportCommit();
-    } else if (request == null) {
-      // The next check repeats this, until the home has replied or has been replaced.
+    } else {
+      requestEpoch();
+    }
+  }
+
+  /** The next check repeats this, until the home has replied or has been replaced. */
+  private void requestEpoch() {
+    if (request == null) {
       Runnable requestBarrier = () -> request = cluster.barriers().await(() -> request = null);
       if (leases.findVerifiedHome() == null) {
         request = leases.acquireHome(null, requestBarrier);
@@ -195,6 +209,10 @@ public final class HomeSubmission implements Submission, Attempt.VerdictListener
 
   private void end() {
     state = State.ENDED;
+    cancelRequest();
+  }
+
+  private void cancelRequest() {
     if (request != null) {
       request.cancel();
     }

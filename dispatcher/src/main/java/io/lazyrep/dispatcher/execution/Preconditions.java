@@ -20,6 +20,7 @@ import io.lazyrep.dispatcher.replay.TransactionReplay;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.dispatcher.statement.TableLockRequest;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.LockLimits;
@@ -302,7 +303,7 @@ final class Preconditions implements BatchWaits {
 
   @Override
   public void addLeasedTables(List<String> tables) {
-    lease.addLeasedTables(TableSet.copyOf(tables));
+    lease.addLeasedTables(TableSet.copyOf(tables), true);
   }
 
   @Override
@@ -422,11 +423,11 @@ final class Preconditions implements BatchWaits {
   private void onTablesResolved(ReplicaResponse.TablesResolved reply) {
     unresolvedTables = List.of();
     // Analyses and writesets name a partition by its root.
-    addLeasedTables(
-        batch.addReadLocks(
-            Stream.concat(
-                    reply.tables().stream(), reply.treeMembers().stream().map(TreeMember::rootName))
-                .toList()));
+    List<String> tables =
+        Stream.concat(
+                reply.tables().stream(), reply.treeMembers().stream().map(TreeMember::rootName))
+            .toList();
+    lease.addLeasedTables(TableSet.copyOf(batch.addReadLocks(tables)), needsIdleTables(reply));
     lockedTableVersions =
         reply.tables().stream()
             .distinct()
@@ -437,6 +438,17 @@ final class Preconditions implements BatchWaits {
     }
     renewStartDeadline();
     await();
+  }
+
+  /**
+   * Whether its snapshot precedes its locks, so that it would lose to each writer that it waits
+   * for. The writers that those locks would not stop must not wait either.
+   */
+  private boolean needsIdleTables(ReplicaResponse.TablesResolved reply) {
+    TableLockRequest.Purpose purpose = batch.getTableLocks().purpose();
+    return !(batch.onlyLocksExplicitly() && transaction.history.isBeforeSnapshot())
+        && purpose != TableLockRequest.Purpose.MAINTENANCE_OPTIONS
+        && (purpose == TableLockRequest.Purpose.OTHER || reply.treeMembers().isEmpty());
   }
 
   private TimeoutSettings getTimeoutSettings() {

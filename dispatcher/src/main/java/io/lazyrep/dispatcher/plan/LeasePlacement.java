@@ -19,6 +19,7 @@ import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.HomePlacement;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
+import io.lazyrep.sql.StatementKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -64,6 +65,18 @@ public final class LeasePlacement implements HomePlacement {
   private long batchStartNanos;
   private long analysisVersion;
   private boolean hasLockingClause;
+  private boolean hasExplicitLocks;
+
+  /** Whether the current batch asks for a lock itself. */
+  private boolean locksExplicitly;
+
+  /** Whether other writers must wait for its end, because it would lose to them. */
+  private boolean excludesWriters;
+
+  /** The replica that the current batch has asked for as the home, which it does only once. */
+  private @Nullable ReplicaConnection handoverTarget;
+
+  private boolean isHandoverDue;
 
   public LeasePlacement(ClusterAccess cluster, SessionContext session, Transaction transaction) {
     this.cluster = cluster;
@@ -95,6 +108,9 @@ public final class LeasePlacement implements HomePlacement {
         && cluster.getNanoTime() - batchStartNanos < MAX_BRIEF_LEASE_WAIT_NANOS) {
       return Requirement.LEASE_RELEASE;
     }
+    if (startHandover(options.canMove())) {
+      return Requirement.HOME;
+    }
     Need batchNeed = findNeed(options.canMove() && !isPossibleReader(batch));
     need = batchNeed.compareTo(need) > 0 ? batchNeed : need;
     if (!needsHome()) {
@@ -112,6 +128,10 @@ public final class LeasePlacement implements HomePlacement {
 
   @Override
   public Cancellable awaitHome(Runnable callback) {
+    if (isHandoverDue) {
+      isHandoverDue = false;
+      return leases.requestHandover(Objects.requireNonNull(handoverTarget), callback);
+    }
     return leases.acquireHome(transaction.findCurrentReplica(session), callback);
   }
 
@@ -128,6 +148,11 @@ public final class LeasePlacement implements HomePlacement {
   @Override
   public boolean leasesTables() {
     return !getLeasedTables().isEmpty();
+  }
+
+  @Override
+  public boolean hasExplicitLocks() {
+    return hasExplicitLocks;
   }
 
   @Override
@@ -183,12 +208,14 @@ public final class LeasePlacement implements HomePlacement {
         !isReplay
             && !leased.isAll()
             && (transaction.runsAtReadCommitted() || !request.leasedTables().isEmpty());
+    boolean hasBusyTable = leased.overlaps(leases.getBusyTables());
     return new HomeRequest(
         leases.getLease().epoch(),
         leased,
         request.accessedTables(),
         request.isMultiSnapshot() || (isReplay && transaction.runsAtReadCommitted()),
-        !leases.hasRowLocks() || delaysWriters(),
+        hasBusyTable || (excludesWriters && !leased.isAll()),
+        hasBusyTable,
         usesAnalyses ? analysisVersion : HomeRequest.ANY_VERSION);
   }
 
@@ -196,7 +223,7 @@ public final class LeasePlacement implements HomePlacement {
   public void requireHome() {
     if (transaction.runsAtReadCommitted() && !needsHome()) {
       // No analysis has shown what it writes.
-      addLeasedTables(TableSet.ALL);
+      addLeasedTables(TableSet.ALL, false);
     }
     need = Need.REQUIRED;
   }
@@ -227,9 +254,13 @@ public final class LeasePlacement implements HomePlacement {
     prediction.recordEnd(need == Need.REQUIRED);
   }
 
-  /** Makes the next run lease {@code tables}, which no analysis names. */
-  public void addLeasedTables(TableSet tables) {
+  /**
+   * Makes the next run lease {@code tables}, which no analysis names. If {@code isBrief}, their
+   * writers wait for the end of the transaction.
+   */
+  public void addLeasedTables(TableSet tables, boolean isBrief) {
     if (!tables.isEmpty()) {
+      excludesWriters |= isBrief;
       added = added.merge(BatchPlan.ofLease(tables));
       current = current.merge(added);
     }
@@ -272,7 +303,7 @@ public final class LeasePlacement implements HomePlacement {
       leases.recordEndedEpoch(source.getEpoch());
       locks.recordAbort(source, ClusterErrors.HOME_CHANGED);
     } else if (reason == Outcome.LeaseRefused.Reason.FOOTPRINT_MISS) {
-      addLeasedTables(TableSet.ALL);
+      addLeasedTables(TableSet.ALL, false);
     }
   }
 
@@ -286,6 +317,8 @@ public final class LeasePlacement implements HomePlacement {
   /** Follows the end of each batch, before the client gets its result. */
   public void recordBatchEnd(boolean finish) {
     earlier = earlier.merge(current);
+    hasExplicitLocks |= locksExplicitly;
+    handoverTarget = null;
     current = BatchPlan.EMPTY;
     added = BatchPlan.EMPTY;
     if (finish) {
@@ -303,12 +336,15 @@ public final class LeasePlacement implements HomePlacement {
   private BatchPlan planBatch(Batch batch, boolean finish) {
     analysisVersion = cluster.versions().getCommittedVersion();
     hasLockingClause = batch.locksRows();
+    locksExplicitly = hasLockingClause || indirectLocks.locksRows();
     int resolvedCount = indirectLocks.countResolvedStatements(batch);
     List<BatchPlanner.StatementFacts> statements = new ArrayList<>(batch.getStatementCount());
     for (ParsedStatement statement : batch.getStatements()) {
       Analysis analysis =
           Objects.requireNonNullElse(
               session.getAnalyses().findAnalysis(statement), Analysis.UNKNOWN);
+      locksExplicitly |=
+          statement.kind() == StatementKind.LOCK || statement.kind() == StatementKind.PROCEDURAL;
       boolean isResolved = statements.size() < resolvedCount;
       statements.add(
           new BatchPlanner.StatementFacts(
@@ -329,6 +365,30 @@ public final class LeasePlacement implements HomePlacement {
                 transaction.contention.isContended() && session.canChangeReplica(),
                 leases.getBusyTables()))
         .merge(added);
+  }
+
+  /** Returns whether the home should come to the transaction, because that cannot go home. */
+  private boolean startHandover(boolean canMove) {
+    Attempt open = transaction.findAttempt();
+    boolean isImmovable =
+        open != null
+            && !canMove
+            && !open.hasEnded()
+            && !open.isUnderLease()
+            && !transaction.history.isBeforeSnapshot();
+    ReplicaConnection replica =
+        isImmovable ? Objects.requireNonNull(open).getReplica() : session.getPinnedReplica();
+    if (replica == null
+        || handoverTarget != null
+        || replica.getId().equals(leases.getHomeId())
+        || !(current.needsHome() || followsLease(current))
+        // The drain lets it commit where it is.
+        || (!current.needsHome() && locks.holdsAny(leases.getDrainedTables()))) {
+      return false;
+    }
+    handoverTarget = replica;
+    isHandoverDue = true;
+    return true;
   }
 
   private Need findNeed(boolean canMove) {
@@ -400,12 +460,7 @@ public final class LeasePlacement implements HomePlacement {
         || locks.mayHoldLocks()) {
       return false;
     }
-    TableSet drained = leases.getDrainedTables();
-    TableSet briefTables = leases.getLease().briefTables();
-    TableSet busy = leases.getBusyTables();
-    return briefTables.overlaps(current.lockedTables())
-        || (leases.hasRowLocks() ? busy.filter(drained::contains) : drained)
-            .overlaps(current.lockedTables());
+    return leases.getBriefTables().overlaps(current.lockedTables());
   }
 
   private Requirement checkHome(boolean hasBarrier) {
@@ -436,10 +491,5 @@ public final class LeasePlacement implements HomePlacement {
 
   private TableSet getLeasedTables() {
     return earlier.leasedTables().union(current.leasedTables());
-  }
-
-  /** Whether it leases a busy table, whose writers wait for its end. */
-  public boolean delaysWriters() {
-    return getLeasedTables().overlaps(leases.getBusyTables());
   }
 }

@@ -93,7 +93,7 @@ public final class TransactionReplay implements Attempt.Listener {
             .anyMatch(version -> version > snapshotVersion);
     boolean isRequired = missesLockHolder(transaction, batch);
     boolean isUseful =
-        !holdsLeasedLocks()
+        !(holdsLeasedLocks() && transaction.getPlacement().hasExplicitLocks())
             && ((hasChangedTable && !history.hasVolatileResult())
                 || (history.isBeforeSnapshot() && isOutdatedFor(batch)));
     if ((isRequired || isUseful) && Repeatability.canReplay(session, transaction)) {

@@ -4,6 +4,7 @@ import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.dispatcher.barrier.BarrierBatcher;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,8 +12,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * The drains that the home has requested from one event loop. New writers of their tables go home,
- * and each is answered once the loop has no such writer elsewhere.
+ * The drains that the home has requested from one event loop. New writers of their tables go home
+ * or wait, and each is answered once the loop has no such writer elsewhere.
  */
 final class Drains {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
@@ -20,7 +21,7 @@ final class Drains {
   /** Just below the home's own timeout, so that a holder is marked before it loses its locks. */
   private static final long WRITER_TIMEOUT_NANOS = 1_900_000_000L;
 
-  /** A barrier can miss a brief lease, so a drain also ends after this time. */
+  /** Ends a drain whose home has failed. */
   private static final long LIFETIME_NANOS = 3_000_000_000L;
 
   private static final class Drain {
@@ -37,14 +38,17 @@ final class Drains {
   }
 
   private final Scheduler scheduler;
+  private final BarrierBatcher barriers;
   private final Set<LeaseTracker.Holder> holders;
   private final List<Drain> drains = new ArrayList<>();
   private TableSet tables = TableSet.NONE;
+  private TableSet briefTables = TableSet.NONE;
   private boolean isPollScheduled;
 
   /** {@code holders} is a live view. */
-  Drains(Scheduler scheduler, Set<LeaseTracker.Holder> holders) {
+  Drains(Scheduler scheduler, BarrierBatcher barriers, Set<LeaseTracker.Holder> holders) {
     this.scheduler = scheduler;
+    this.barriers = barriers;
     this.holders = holders;
   }
 
@@ -52,15 +56,21 @@ final class Drains {
     return tables;
   }
 
+  /** The part of {@link #getTables} whose lease will be brief. */
+  TableSet getBriefTables() {
+    return briefTables;
+  }
+
   void startDrain(ReplicaConnection home, ReplicaResponse.DrainRequested request) {
     drains.add(new Drain(home, request, scheduler.getNanoTime()));
-    tables = tables.union(request.tables());
+    updateTables();
     poll();
   }
 
-  /** Ends the drains whose tables a barrier has shown as leased. */
-  void removeGranted(TableSet leasedTables) {
-    removeDrains(drain -> drain.isAnswered && leasedTables.containsAll(drain.request.tables()));
+  /** Ends a drain once a barrier has shown its lease, unless that has ended already. */
+  void endDrain(ReplicaConnection home, long drainId) {
+    barriers.await(
+        () -> removeDrains(drain -> drain.home == home && drain.request.drainId() == drainId));
   }
 
   private void poll() {
@@ -96,10 +106,18 @@ final class Drains {
 
   private void removeDrains(Predicate<Drain> condition) {
     if (drains.removeIf(condition)) {
-      tables =
-          drains.stream()
-              .map(drain -> drain.request.tables())
-              .reduce(TableSet.NONE, TableSet::union);
+      updateTables();
+    }
+  }
+
+  private void updateTables() {
+    tables = TableSet.NONE;
+    briefTables = TableSet.NONE;
+    for (Drain drain : drains) {
+      tables = tables.union(drain.request.tables());
+      if (drain.request.isBrief()) {
+        briefTables = briefTables.union(drain.request.tables());
+      }
     }
   }
 }

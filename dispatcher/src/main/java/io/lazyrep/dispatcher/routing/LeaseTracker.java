@@ -15,6 +15,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,9 +66,9 @@ public final class LeaseTracker {
     replicaTimeoutNanos = loop.timeouts().replicaNanos();
     this.hasRowLocks = hasRowLocks;
     this.barriers = barriers;
-    drains = new Drains(loop.scheduler(), holders);
+    drains = new Drains(loop.scheduler(), barriers, holders);
     barriers.setLeaseListener(this::onLeaseChange);
-    replicas.setDrainListener(drains::startDrain);
+    replicas.setDrains(drains);
   }
 
   /** As of the latest barrier. */
@@ -99,6 +102,11 @@ public final class LeaseTracker {
   /** The tables that the home is about to lease. */
   public TableSet getDrainedTables() {
     return drains.getTables();
+  }
+
+  /** The tables whose writers wait, because their lease is brief or is about to be. */
+  public TableSet getBriefTables() {
+    return getLease().briefTables().union(drains.getBriefTables());
   }
 
   /** The tables whose writers must stay on all replicas, because the home could not run them. */
@@ -142,9 +150,41 @@ public final class LeaseTracker {
     if (!isAcquiring) {
       isAcquiring = true;
       ReplicaConnection home = findHome();
-      sendAcquireHome(home != null ? home : health.chooseSuccessor(currentReplica));
+      sendAcquireHome(
+          home != null ? home : health.chooseSuccessor(currentReplica), this::releaseWaiters);
     }
     return () -> waiters.remove(callback);
+  }
+
+  /**
+   * Tries once to make {@code successor} the home, if that aborts no transaction. {@code callback}
+   * runs later, whatever the result, which the next barrier reports.
+   */
+  public Cancellable requestHandover(ReplicaConnection successor, Runnable callback) {
+    ReplicaConnection home = findHome();
+    if (home == null) {
+      return acquireHome(successor, callback);
+    }
+    long epoch = getLease().epoch();
+    AtomicBoolean isCancelled = new AtomicBoolean();
+    Runnable end =
+        () -> {
+          if (!isCancelled.get()) {
+            callback.run();
+          }
+        };
+    lookUpWithTimeout(
+        home,
+        requestId -> new ReplicaRequest.YieldHome(requestId, epoch),
+        reply -> {
+          if (reply instanceof ReplicaResponse.HomeYielded yielded && yielded.hasEpochEnded()) {
+            sendAcquireHome(successor, end);
+          } else {
+            end.run();
+          }
+        },
+        end);
+    return () -> isCancelled.set(true);
   }
 
   /** Idempotent. */
@@ -157,29 +197,46 @@ public final class LeaseTracker {
     holders.remove(holder);
   }
 
-  private void sendAcquireHome(@Nullable ReplicaConnection candidate) {
+  private void sendAcquireHome(@Nullable ReplicaConnection candidate, Runnable end) {
     if (candidate == null || !(candidate.isServing() || candidate.keepsHome())) {
-      scheduler.schedule(RETRY_DELAY, this::releaseWaiters);
+      scheduler.schedule(RETRY_DELAY, end);
       return;
     }
     long previousEpoch = getLease().epoch();
+    lookUpWithTimeout(
+        candidate,
+        requestId -> new ReplicaRequest.AcquireHome(requestId, previousEpoch),
+        reply -> {
+          if (reply instanceof ReplicaResponse.HomeNamed named) {
+            recordNaming(candidate, named.lease());
+            end.run();
+          } else {
+            scheduler.schedule(RETRY_DELAY, end);
+          }
+        },
+        end);
+  }
+
+  /** Runs exactly one of the callbacks. */
+  private void lookUpWithTimeout(
+      ReplicaConnection replica,
+      LongFunction<ReplicaRequest> requestFactory,
+      Consumer<ReplicaResponse> replyCallback,
+      Runnable timeoutCallback) {
     List<Cancellable> pending = new ArrayList<>(2);
-    Runnable end =
-        () -> {
-          pending.forEach(Cancellable::cancel);
-          releaseWaiters();
-        };
-    pending.add(scheduler.schedule(Duration.ofNanos(replicaTimeoutNanos), end));
     pending.add(
-        candidate.lookUp(
-            requestId -> new ReplicaRequest.AcquireHome(requestId, previousEpoch),
+        scheduler.schedule(
+            Duration.ofNanos(replicaTimeoutNanos),
+            () -> {
+              pending.forEach(Cancellable::cancel);
+              timeoutCallback.run();
+            }));
+    pending.add(
+        replica.lookUp(
+            requestFactory,
             reply -> {
-              if (reply instanceof ReplicaResponse.HomeNamed named) {
-                recordNaming(candidate, named.lease());
-                end.run();
-              } else {
-                pending.add(scheduler.schedule(RETRY_DELAY, end));
-              }
+              pending.forEach(Cancellable::cancel);
+              replyCallback.accept(reply);
             }));
   }
 
@@ -201,7 +258,6 @@ public final class LeaseTracker {
 
   private void onLeaseChange() {
     Lease lease = getLease();
-    drains.removeGranted(lease.tables());
     if (!InjectedFault.SKIP_EPOCH_CONFIRMATION.isEnabled()) {
       List.copyOf(holders).forEach(holder -> holder.onLeaseChange(lease));
       replicas.failAttemptsBefore(lease.epoch());

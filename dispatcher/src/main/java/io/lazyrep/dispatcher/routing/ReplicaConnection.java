@@ -14,10 +14,11 @@ import io.lazyrep.dispatcher.barrier.CommitHistory;
 import io.lazyrep.dispatcher.model.ClusterErrors;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The link of one event loop to one replica, and what that loop knows of the replica's state. */
@@ -52,7 +53,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private final Scheduler scheduler;
   private final CommitHistory history;
   private final Runnable servingListener;
-  private final BiConsumer<ReplicaConnection, ReplicaResponse.DrainRequested> drainListener;
+  private final Supplier<Optional<Drains>> drains;
   private final Long2ObjectOpenHashMap<Attempt> attempts = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectOpenHashMap<Consumer<ReplicaResponse>> lookups =
       new Long2ObjectOpenHashMap<>();
@@ -87,13 +88,13 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
       Scheduler scheduler,
       CommitHistory history,
       Runnable servingListener,
-      BiConsumer<ReplicaConnection, ReplicaResponse.DrainRequested> drainListener) {
+      Supplier<Optional<Drains>> drains) {
     this.id = id;
     this.historyId = historyId;
     this.scheduler = scheduler;
     this.history = history;
     this.servingListener = servingListener;
-    this.drainListener = drainListener;
+    this.drains = drains;
   }
 
   /** The abort of a transaction whose replica no longer answers. */
@@ -357,7 +358,11 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
         attempt.deliverVerdict(decided.verdict());
       }
     } else if (message instanceof ReplicaResponse.DrainRequested drain) {
-      drainListener.accept(this, drain);
+      drains.get().ifPresent(open -> open.startDrain(this, drain));
+    } else if (message instanceof ReplicaResponse.DrainEnded drain) {
+      drains.get().ifPresent(open -> open.endDrain(this, drain.drainId()));
+    } else if (message instanceof ReplicaResponse.HomeYielded yielded) {
+      completeLookup(yielded.requestId(), message);
     } else if (message instanceof ReplicaResponse.HomeNamed named) {
       completeLookup(named.requestId(), message);
     } else if (message instanceof ReplicaResponse.CopyPending pending) {

@@ -19,7 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
@@ -63,8 +63,7 @@ public final class ReplicaPool {
 
   private boolean hasOneReplicaPerHost;
   private int rotation;
-  private BiConsumer<ReplicaConnection, ReplicaResponse.DrainRequested> drainListener =
-      (home, request) -> {};
+  private @Nullable Drains drains;
   private volatile boolean hasServingReplica;
 
   /** Uses only replicas whose versions belong to the history {@code historyId}. */
@@ -259,8 +258,8 @@ public final class ReplicaPool {
     return lookup;
   }
 
-  void setDrainListener(BiConsumer<ReplicaConnection, ReplicaResponse.DrainRequested> listener) {
-    drainListener = listener;
+  void setDrains(Drains newDrains) {
+    drains = newDrains;
   }
 
   /** Ends the attempts under the lease of an epoch before {@code epoch}. */
@@ -276,7 +275,7 @@ public final class ReplicaPool {
             reactor,
             history,
             () -> hasServingReplica = true,
-            (home, request) -> drainListener.accept(home, request));
+            () -> Optional.ofNullable(drains));
     connections.put(connection, reactor.connect(ReplicaRequest.PROTOCOL, replicaId, connection));
     return connection;
   }

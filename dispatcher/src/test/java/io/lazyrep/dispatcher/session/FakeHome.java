@@ -30,6 +30,11 @@ final class FakeHome {
   /** Whether it submits a writeset and then stays silent, as a home does that fails then. */
   boolean crashesAfterSubmission;
 
+  /** Whether its applier stops before the next submission, whose verdict it then never reports. */
+  boolean stallsBeforeSubmission;
+
+  boolean canYield;
+
   /** The refusals of the next Runs under the lease. */
   final Deque<Outcome.LeaseRefused.Reason> refusals = new ArrayDeque<>();
 
@@ -47,6 +52,9 @@ final class FakeHome {
         epoch = certifier.lease.epoch();
       }
       link.send(new ReplicaResponse.HomeNamed(acquire.requestId(), certifier.lease));
+    } else if (request instanceof ReplicaRequest.YieldHome yieldRequest) {
+      epoch = canYield ? 0 : epoch;
+      link.send(new ReplicaResponse.HomeYielded(yieldRequest.requestId(), canYield));
     } else if (request instanceof ReplicaRequest.Run run && run.home() != null) {
       admitRun(link, run);
     } else if (request instanceof ReplicaRequest.Drained drained) {
@@ -85,9 +93,10 @@ final class FakeHome {
             certifier.setLeasedTables(
                 certifier.lease.tables().union(home.leasedTables()),
                 home.isBrief() ? home.leasedTables() : TableSet.NONE);
+            link.send(new ReplicaResponse.DrainEnded(drainId));
             attempt.startRun(run);
           });
-      link.send(new ReplicaResponse.DrainRequested(drainId, home.leasedTables()));
+      link.send(new ReplicaResponse.DrainRequested(drainId, home.leasedTables(), home.isBrief()));
       replica.reactor.schedule(DRAIN_TIMEOUT, () -> grantTables(drainId));
     }
   }
@@ -98,13 +107,13 @@ final class FakeHome {
 
   private void submitWriteset(Link<ReplicaResponse> link, ReplicaRequest.Submit submit) {
     FakeAttempt attempt = replica.attempts.remove(submit.attemptId());
-    if (crashesAfterSubmission) {
+    if (crashesAfterSubmission || stallsBeforeSubmission) {
       replica.holdApply();
     }
     Verdict verdict = certifier.certifyAtHome(epoch, attempt.createCertify(submit));
     if (crashesAfterSubmission) {
       replica.reactor.crash();
-    } else {
+    } else if (!stallsBeforeSubmission) {
       link.send(new ReplicaResponse.Decided(submit.attemptId(), verdict));
       if (attempt.awaitsLocalCommit() && verdict instanceof Verdict.Committed) {
         attempt.resolve();

@@ -15,6 +15,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaseTest {
@@ -354,6 +355,40 @@ class LeaseTest {
     assertThat(client.query("UPDATE seats")).isEqualTo("C:UPDATE Z:I");
 
     assertThat(certifier.submittedIds).isEmpty();
+  }
+
+  @Test
+  void replacesAHomeThatStopsApplyingDuringACommit() {
+    leaseSeats();
+    FakeReplica stalledHome = getHome();
+    stalledHome.home.stallsBeforeSubmission = true;
+
+    assertThat(client.query("UPDATE seats")).isEqualTo("C:UPDATE Z:I");
+
+    assertThat(getHome()).isNotSameAs(stalledHome);
+    assertThat(certifier.committedVersion).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, Z:T, replica-3", "false, E:40001 Z:E, replica-1"})
+  void movesAnUnusedHomeToATransactionThatCannotMove(
+      boolean canYield, String expectedReply, String expectedHomeId) {
+    beginAway(client, "SELECT clock now()");
+    certifier.commitForeignWrite("fans");
+    getHome().home.canYield = canYield;
+
+    assertThat(client.query(LOCK_SEAT)).endsWith(expectedReply);
+
+    assertThat(certifier.lease.homeId()).isEqualTo(expectedHomeId);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"BEGIN; TRUNCATE seats, true", "BEGIN; LOCK seats, false"})
+  void excludesWritersIfItsSnapshotPrecedesItsTableLock(String script, boolean expected) {
+    client.query(script);
+
+    assertThat(getLastHomeRequest().isBrief()).isEqualTo(expected);
+    assertThat(getLastHomeRequest().hasBusyTable()).isFalse();
   }
 
   private void leaseSeats() {

@@ -87,6 +87,10 @@ public final class DispatcherConnection
       if (!withAttempt(submit.attemptId(), attempt -> attempt.submit(submit))) {
         sendOutcome(submit.attemptId(), new Outcome.Aborted(ATTEMPT_LOST));
       }
+    } else if (message instanceof ReplicaRequest.YieldHome request) {
+      send(
+          new ReplicaResponse.HomeYielded(
+              request.requestId(), agent.tryYieldHome(request.epoch())));
     } else if (message instanceof ReplicaRequest.AcquireHome acquire) {
       startLookup(
           acquire.requestId(),
@@ -289,6 +293,12 @@ public final class DispatcherConnection
     if (++queueCheckCount % CHECKS_PER_QUEUE_REPORT == 0) {
       List.copyOf(attempts.values()).forEach(AgentAttempt::reportQueueWait);
     }
+  }
+
+  /** Whether a takeover would abort one of its attempts, or could later end a pinned session. */
+  public boolean needsHome() {
+    return !pinnedSessions.isEmpty()
+        || attempts.values().stream().anyMatch(AgentAttempt::isOpenAtHome);
   }
 
   public Stream<?> streamOpenHomeAttempts() {

@@ -101,6 +101,15 @@ public final class HomeRole {
     }
   }
 
+  /** Ends {@code number} unless it has a pending commit, and returns whether it has ended. */
+  public boolean tryEndUnusedEpoch(long number) {
+    HomeEpoch epoch = findEpoch(number);
+    if (epoch != null && epoch.listPendingCommits().isEmpty()) {
+      epoch.end("a transaction on another replica needs the lease");
+    }
+    return findEpoch(number) == null;
+  }
+
   /** Follows an accepted data loss, after which the log can continue with a lower epoch. */
   public void forgetEpochs() {
     endEpoch("the certifiers continue after an accepted data loss");

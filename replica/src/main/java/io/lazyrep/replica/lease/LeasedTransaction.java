@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The leases, the passages of the gate and the commit of one attempt at home. */
 public final class LeasedTransaction implements HomeContext {
-  /** Other writers wait for a brief lease, so its holder may be idle only this long. */
-  static final Duration BRIEF_IDLE_TIMEOUT = Duration.ofSeconds(2);
+  /** The writers of a busy table wait for its lease, so the holder may be idle only this long. */
+  static final Duration BUSY_IDLE_TIMEOUT = Duration.ofSeconds(2);
 
   /** The attempt. */
   public interface Listener {
@@ -75,7 +75,7 @@ public final class LeasedTransaction implements HomeContext {
   private Cancellable multiSnapshotEntry = () -> {};
   private Cancellable idleTimer = () -> {};
   private CompletableFuture<Void> verification = CompletableFuture.completedFuture(null);
-  private boolean hasBriefLease;
+  private boolean hasBusyTable;
 
   LeasedTransaction(HomeRole role, HomeServices services, long epochNumber, Listener listener) {
     this.role = role;
@@ -140,9 +140,9 @@ public final class LeasedTransaction implements HomeContext {
     if (!requestedTables.containsAll(request.leasedTables())) {
       TableSet added =
           current.getGrants().addUser(request.leasedTables(), request.isBrief(), operations);
-      registrations.add(() -> current.getGrants().removeUser(added));
+      registrations.add(() -> current.getGrants().removeUser(added, request.isBrief()));
       requestedTables = requestedTables.union(added);
-      hasBriefLease |= request.isBrief();
+      hasBusyTable |= request.hasBusyTable();
     }
     return current.getGrants().awaitGrants(listAwaitedTables(), task);
   }
@@ -179,8 +179,8 @@ public final class LeasedTransaction implements HomeContext {
   public void endRequest() {
     footprint = TableSet.NONE;
     multiSnapshotEntry.cancel();
-    if (hasBriefLease && state == State.OPEN) {
-      idleTimer = services.scheduler().schedule(BRIEF_IDLE_TIMEOUT, listener::onLocksLost);
+    if (hasBusyTable && state == State.OPEN) {
+      idleTimer = services.scheduler().schedule(BUSY_IDLE_TIMEOUT, listener::onLocksLost);
     }
   }
 

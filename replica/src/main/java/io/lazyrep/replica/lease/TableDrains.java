@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 
 /**
  * Lets the writers of a table on other replicas finish before it is leased. It only prevents
@@ -23,7 +24,7 @@ public final class TableDrains {
     void send(ReplicaResponse response);
   }
 
-  private record Drain(Set<DispatcherLink> awaitedLinks, Cancellable timer, Runnable task) {}
+  private record Drain(Set<DispatcherLink> awaitedLinks, Cancellable timer, LongConsumer task) {}
 
   private final Scheduler scheduler;
   private final Set<DispatcherLink> links = new LinkedHashSet<>();
@@ -43,12 +44,19 @@ public final class TableDrains {
     List.copyOf(drainsById.keySet()).forEach(drainId -> onDrained(link, drainId));
   }
 
-  /** Runs {@code task} after this call, once each link has reported or after {@link #TIMEOUT}. */
-  void drainTables(TableSet tables, Runnable task) {
+  /**
+   * Passes the id of the drain to {@code task} after this call, once each link has reported or
+   * after {@link #TIMEOUT}.
+   */
+  void drainTables(TableSet tables, boolean isBrief, LongConsumer task) {
     long drainId = ++lastDrainId;
     Cancellable timer = scheduler.schedule(TIMEOUT, () -> finishDrain(drainId));
     drainsById.put(drainId, new Drain(new LinkedHashSet<>(links), timer, task));
-    links.forEach(link -> link.send(new ReplicaResponse.DrainRequested(drainId, tables)));
+    links.forEach(link -> link.send(new ReplicaResponse.DrainRequested(drainId, tables, isBrief)));
+  }
+
+  void reportEnd(long drainId) {
+    links.forEach(link -> link.send(new ReplicaResponse.DrainEnded(drainId)));
   }
 
   public void onDrained(DispatcherLink link, long drainId) {
@@ -62,7 +70,7 @@ public final class TableDrains {
     Drain drain = drainsById.remove(drainId);
     if (drain != null) {
       drain.timer().cancel();
-      drain.task().run();
+      drain.task().accept(drainId);
     }
   }
 }

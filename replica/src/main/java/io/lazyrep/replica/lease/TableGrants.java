@@ -41,7 +41,11 @@ final class TableGrants {
     long version = NOT_GRANTED;
     int userCount;
     boolean isDrained;
-    boolean isBrief = true;
+    int briefUserCount;
+
+    /** Whether it outlasts its users, because the lease of one has not been brief. */
+    boolean isRetained;
+
     String cause = "";
     Cancellable idleTimer = () -> {};
   }
@@ -53,6 +57,10 @@ final class TableGrants {
   private final Runnable depositionListener;
   private final Map<String, Grant> grantsByTable = new TreeMap<>();
   private final Set<Waiter> waiters = new LinkedHashSet<>();
+
+  /** The drains that no {@link Command.SetLease} has followed yet. */
+  private final List<Long> completedDrainIds = new ArrayList<>();
+
   private Lease loggedLease;
   private long changeNumber;
   private boolean isChanging;
@@ -68,7 +76,7 @@ final class TableGrants {
     epoch = loggedLease.epoch();
     for (String table : loggedLease.tables().names()) {
       Grant grant = new Grant();
-      grant.isBrief = loggedLease.briefTables().names().contains(table);
+      grant.isRetained = !loggedLease.briefTables().names().contains(table);
       grantsByTable.put(table, grant);
       scheduleRelease(table, grant);
     }
@@ -123,17 +131,20 @@ final class TableGrants {
         grant.cause = LeaseCauses.describeCause(operations, table);
         publishStatus();
       }
+      isChanged |= isBrief ? grant.briefUserCount == 0 : !grant.isRetained;
       grant.userCount++;
       grant.idleTimer.cancel();
-      isChanged |= grant.isBrief && !isBrief;
-      grant.isBrief &= isBrief;
+      grant.briefUserCount += isBrief ? 1 : 0;
+      grant.isRetained |= !isBrief;
     }
     if (!undrainedTables.isEmpty()) {
       services
           .drains()
           .drainTables(
               TableSet.copyOf(undrainedTables),
-              () -> {
+              isBrief,
+              drainId -> {
+                completedDrainIds.add(drainId);
                 undrainedGrants.forEach(grant -> grant.isDrained = true);
                 updateLog();
               });
@@ -162,12 +173,18 @@ final class TableGrants {
     return grant;
   }
 
-  void removeUser(TableSet tables) {
+  void removeUser(TableSet tables, boolean isBrief) {
     for (String table : tables.names()) {
       Grant grant = grantsByTable.get(table);
-      if (grant != null && --grant.userCount == 0 && !isClosed) {
-        scheduleRelease(table, grant);
+      if (grant != null) {
+        grant.briefUserCount -= isBrief ? 1 : 0;
+        if (--grant.userCount == 0 && !isClosed) {
+          scheduleRelease(table, grant);
+        }
       }
+    }
+    if (isBrief) {
+      updateLog();
     }
   }
 
@@ -175,7 +192,7 @@ final class TableGrants {
     grant.idleTimer =
         services
             .scheduler()
-            .schedule(grant.isBrief ? Duration.ZERO : IDLE_TIMEOUT, () -> releaseTable(table));
+            .schedule(grant.isRetained ? IDLE_TIMEOUT : Duration.ZERO, () -> releaseTable(table));
   }
 
   private void releaseTable(String table) {
@@ -209,13 +226,20 @@ final class TableGrants {
   }
 
   private void updateLog() {
+    if (isChanging || isClosed) {
+      return;
+    }
+    List<Long> drainIds = List.copyOf(completedDrainIds);
+    completedDrainIds.clear();
     TableSet tables = listTables(grant -> grant.isDrained);
-    TableSet briefTables = listTables(grant -> grant.isDrained && grant.isBrief);
+    TableSet briefTables =
+        listTables(grant -> grant.isDrained && (grant.briefUserCount > 0 || !grant.isRetained));
     boolean isCurrent =
         tables.equals(loggedLease.tables())
             && briefTables.equals(loggedLease.briefTables())
             && isGranted(tables);
-    if (isChanging || isClosed || isCurrent) {
+    if (isCurrent) {
+      drainIds.forEach(services.drains()::reportEnd);
       return;
     }
     isChanging = true;
@@ -223,7 +247,10 @@ final class TableGrants {
         .certifier()
         .submit(
             new Command.SetLease(epoch, ++changeNumber, tables, briefTables),
-            result -> onResult(tables, (CommandResult.LeaseState) result));
+            result -> {
+              drainIds.forEach(services.drains()::reportEnd);
+              onResult(tables, (CommandResult.LeaseState) result);
+            });
   }
 
   private TableSet listTables(Predicate<Grant> predicate) {
