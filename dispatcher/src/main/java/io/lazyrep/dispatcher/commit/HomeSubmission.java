@@ -37,6 +37,8 @@ public final class HomeSubmission implements Submission, Attempt.VerdictListener
     ENDED
   }
 
+  private static final long SLOW_VERDICT_NANOS = 200_000_000;
+
   private final ClusterAccess cluster;
   private final LeaseTracker leases;
   private final SessionContext session;
@@ -95,8 +97,10 @@ public final class HomeSubmission implements Submission, Attempt.VerdictListener
     } else if (state == State.AWAITING_HOME
         && attempt.hasTimedOut(nowNanos, cluster.timeouts().replicaNanos(), 0)) {
       attempt.fail(attempt.getReplica().createFailureError());
-    } else if (state == State.AWAITING_HOME && isQuickToApply && leases.findHome() == null) {
-      // A home that has stopped applying still replies to heartbeats.
+    } else if (state == State.AWAITING_HOME
+        && isQuickToApply
+        && nowNanos - attempt.getSentNanos() > SLOW_VERDICT_NANOS) {
+      // A home that has stopped applying still sends heartbeats. Only barriers show its lag.
       requestEpoch();
     } else if (state == State.AWAITING_VISIBILITY) {
       awaitVisibility();
