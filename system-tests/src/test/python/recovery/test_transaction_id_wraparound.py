@@ -12,6 +12,7 @@ import subprocess
 import pytest
 
 from support.backups import FREQUENT_BACKUP_SETTINGS, truncate_log
+from support.home import find_home
 from support.nodes import delete_data, get_data_directory
 from support.replicas import check_replicas, execute_on_server
 from support.sql import execute, execute_all, try_execute_all
@@ -92,14 +93,18 @@ def advance_ids(cluster, next_id, next_multixact):
 
 def check_row_lock_conflict(cluster):
     """The holder's lock is in a subtransaction and a multixact, and must reach its writeset."""
-    with contextlib.closing(cluster.connect(replica=1)) as holder, \
-            contextlib.closing(cluster.connect(replica=2)) as writer:
-        execute(writer, "BEGIN; UPDATE seats SET price = price WHERE id = 2")
+    home = find_home(cluster)
+    with contextlib.closing(cluster.connect(replica=home)) as holder, \
+            contextlib.closing(cluster.connect(replica=home)) as writer:
+        # The server lets the writer pass a lock that has ended, and the time prevents a replay.
+        execute(writer, "BEGIN; SELECT now(), count(*) FROM seats")
         execute_all(holder, "BEGIN", "INSERT INTO fans DEFAULT VALUES",
                     "SELECT FROM seats s, fans WHERE s.id = 2 FOR KEY SHARE OF s",
                     "SAVEPOINT first", "SELECT FROM seats s, fans WHERE s.id = 2 FOR UPDATE OF s")
-        sqlstates = [try_execute_all(writer, "COMMIT"), try_execute_all(holder, "COMMIT")]
-    assert set(sqlstates) == {None, "40001"}, f"the commits of the writer and the lock holder gave {sqlstates}"
+        holder_sqlstate = try_execute_all(holder, "COMMIT")
+        execute(writer, "UPDATE seats SET price = price WHERE id = 2")
+        sqlstates = [try_execute_all(writer, "COMMIT"), holder_sqlstate]
+    assert sqlstates == ["40001", None], f"the commits of the writer and the lock holder gave {sqlstates}"
 
 
 def run_workload(cluster, stage_number):

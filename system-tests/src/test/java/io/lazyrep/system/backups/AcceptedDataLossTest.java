@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.system.support.Sql;
 import io.lazyrep.system.support.TestCluster;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -26,6 +27,7 @@ class AcceptedDataLossTest {
           "CREATE TABLE seats (id int PRIMARY KEY, owner text)",
           "INSERT INTO seats VALUES (1, 'kept')");
       long keptVersion = cluster.getStatus().committedVersion();
+      long keptEpoch = cluster.getStatus().lease().epoch();
       cluster.waitUntil(
           "certifier-3 holds version " + keptVersion,
           () ->
@@ -34,6 +36,14 @@ class AcceptedDataLossTest {
                   .allMatch(
                       node -> Long.valueOf(keptVersion).equals(node.status().appliedVersion())));
       cluster.kill("certifier-3");
+      // The new history reuses the epochs of these two takeovers.
+      for (int count = 0; count < 2; count++) {
+        String homeId = cluster.getStatus().lease().homeId();
+        cluster.pause(homeId);
+        updateUnderLock(cluster, "lost");
+        cluster.resume(homeId);
+        cluster.waitUntilUp("replica-1", "replica-2");
+      }
       for (int count = 0; count < 5; count++) {
         cluster.execute("UPDATE seats SET owner = 'lost' WHERE id = 1");
       }
@@ -58,9 +68,18 @@ class AcceptedDataLossTest {
       cluster.waitUntilUp();
       assertOwner(cluster, "kept");
 
-      cluster.execute("UPDATE seats SET owner = 'new' WHERE id = 1");
+      updateUnderLock(cluster, "new");
+      assertThat(cluster.getStatus().lease().epoch()).isEqualTo(keptEpoch + 1);
       assertOwner(cluster, "new");
       cluster.assertReplicasIdentical();
+    }
+  }
+
+  private static void updateUnderLock(TestCluster cluster, String owner) throws SQLException {
+    try (Connection connection = cluster.connect()) {
+      Sql.execute(connection, "BEGIN; LOCK seats");
+      Sql.execute(connection, "UPDATE seats SET owner = '" + owner + "' WHERE id = 1");
+      Sql.execute(connection, "COMMIT");
     }
   }
 

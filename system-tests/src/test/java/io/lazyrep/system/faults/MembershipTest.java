@@ -44,8 +44,12 @@ class MembershipTest {
           assertThat(Sql.queryValue(connection, "SELECT count(*) FROM seats")).isEqualTo("10000");
           assertThat(Sql.queryValue(connection, "SHOW lazyrep.last_replica"))
               .isEqualTo("replica-2");
+          // The log can still name the removed replica as the home.
+          Sql.execute(connection, "BEGIN; LOCK seats");
+          Sql.execute(connection, "COMMIT");
         }
       }
+      assertThat(cluster.getStatus().lease().homeId()).isEqualTo("replica-2");
     }
   }
 

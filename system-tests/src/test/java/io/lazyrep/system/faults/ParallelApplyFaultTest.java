@@ -9,14 +9,10 @@ import io.lazyrep.check.model.ModelKind;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.engine.postgres.config.PostgresSettings;
-import io.lazyrep.engine.postgres.connection.Connector;
-import io.lazyrep.engine.postgres.server.PostgresServer;
-import io.lazyrep.engine.postgres.server.PostmasterFile;
 import io.lazyrep.system.support.FaultHistory;
 import io.lazyrep.system.support.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,17 +115,7 @@ class ParallelApplyFaultTest {
 
   private static void addLaneTrigger(TestCluster cluster, String replicaId, String statement)
       throws IOException {
-    Path data = cluster.getDataDirectory(replicaId).resolve("engine").resolve(PostgresServer.DATA);
-    cluster
-        .runProgram(
-            "psql",
-            "--no-psqlrc",
-            "--host=" + PostmasterFile.read(data).orElseThrow().socketDirectory(),
-            "--port=5432",
-            "--username=" + Connector.SUPERUSER,
-            "--dbname=" + TestCluster.DATABASE,
-            "--command=" + ADD_TRIGGER.formatted(statement))
-        .requireSuccess();
+    cluster.runOnServer(replicaId, ADD_TRIGGER.formatted(statement)).requireSuccess();
   }
 
   /** With one connection, transactions queue, so that their snapshots fall into later epochs. */

@@ -3,6 +3,7 @@ package io.lazyrep.system.security;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.core.config.Role;
 import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.system.support.SharedClusters;
 import io.lazyrep.system.support.Sql;
@@ -331,7 +332,10 @@ class AgentIsolationTest {
               connection,
               "INSERT INTO earlier SELECT generate_series(1, 2000), repeat('x', 1000); UPDATE later SET n = 2");
       cluster.waitUntil(
-          "the pause", () -> cluster.readLog("replica-1").contains("early apply has paused"));
+          "the pause",
+          () ->
+              cluster.getNodeIds(Role.REPLICA).stream()
+                  .anyMatch(id -> cluster.readLog(id).contains("early apply has paused")));
       cluster.execute("CREATE STATISTICS late ON (n + probe(0)) FROM later");
       assertThat(outcome.get()).isIn("", "40001");
     }

@@ -95,8 +95,9 @@ public final class LeaseRulesTest {
       cluster.send(SECOND, ListStatement.formatAppend("a 2", "z"));
       network.runFor(Duration.ofMillis(25));
       CompletableFuture<Result> commit = cluster.start(FIRST, "COMMIT");
-      checkAppend("y", foreign);
       home.setApplyPaused(false);
+      cluster.await(commit);
+      checkAppend("y", foreign);
       checkAppend("x", commit);
     }
 
@@ -109,8 +110,11 @@ public final class LeaseRulesTest {
       home.setApplyPaused(true);
       network.getNode("dispatcher-2").setPaused(false);
       network.runFor(SETTLING_TIME);
-      cluster.start(FIRST, "COMMIT");
+      CompletableFuture<Result> commit = cluster.start(FIRST, "COMMIT");
+      home.setApplyPaused(false);
+      cluster.await(commit);
       checkAppend("y", foreign);
+      checkAppend("x", commit);
     }
 
     void submitAfterTakeover() {

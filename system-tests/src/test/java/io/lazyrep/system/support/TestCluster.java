@@ -23,6 +23,9 @@ import io.lazyrep.core.config.Role;
 import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.dispatcher.config.DispatcherSettings;
 import io.lazyrep.engine.postgres.config.PostgresSettings;
+import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.server.PostgresServer;
+import io.lazyrep.engine.postgres.server.PostmasterFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -228,6 +231,21 @@ public final class TestCluster implements AutoCloseable {
   /** Runs a program with libpq's environment variables set for dispatcher-1. */
   public ProgramResult runProgram(String... command) {
     return Programs.run(addEnvironment(new ProcessBuilder(command)));
+  }
+
+  /** Runs {@code sql} as the superuser of a replica's PostgreSQL server, without lazyrep. */
+  public ProgramResult runOnServer(String replicaId, String sql) throws IOException {
+    Path data = getDataDirectory(replicaId).resolve("engine").resolve(PostgresServer.DATA);
+    return runProgram(
+        "psql",
+        "--no-psqlrc",
+        "--tuples-only",
+        "--no-align",
+        "--host=" + PostmasterFile.read(data).orElseThrow().socketDirectory(),
+        "--port=5432",
+        "--username=" + Connector.SUPERUSER,
+        "--dbname=" + DATABASE,
+        "--command=" + sql);
   }
 
   /** Adds the variables that {@link #runCommand} and {@link #runProgram} set. */
