@@ -1,7 +1,6 @@
 # The home lease
 
-Status: built behind `dispatcher.home_lease`, which is off by default. The [older home](home-replica.md) is deleted when it
-becomes the default.
+It has replaced the [older home](home-replica.md), with its claims and fences.
 
 ## Problem
 
@@ -62,6 +61,37 @@ rule, and runs it with and without that rule.
 Two rules were hard to break, because the code had them twice. Each request waited again for the grants of its earlier requests,
 which hid an early release; that wait is gone. The agent also refuses a request with another epoch than its attempt, which
 stays, so the injected fault disables both checks.
+
+`HomeFaultTest` runs the history check on PostgreSQL while the home is paused, killed, stopped, restarted and cut off, while
+backends are terminated, and while leaders and dispatchers die with it. Its first run, with 35 epochs, found no anomaly.
+
+Its proof of failure took two attempts. Without the wait for the applied grant (`USE_UNAPPLIED_GRANT`), three takeovers by a
+successor with held apply showed nothing. The test now accepts old epochs instead. That needs the dispatchers killed, because a
+dispatcher resolves its pending commits as aborted when it gives the home up, which also protects against this fault.
+
+## The embedded engine
+
+It has no row locks to wait for, so all its writesets stay certified, and I expected the lease to matter only for progress.
+But fences had also made a second `LOCK TABLE` wait. Without them two holders ran at once, which is wrong if they sell in
+another session and roll back. The options were reasoned, and only the chosen one was built.
+
+| question | chosen | rejected |
+|---|---|---|
+| What is locked | The tables that a statement names or changes, in `LocalTableLocks` | The transaction's leased tables. That needs no hook in a statement, and knows neither modes nor `NOWAIT`. |
+| How a statement waits | It is undone, and repeated after the wait. | On its worker thread. Eight waiters would block the holder's DDL. |
+| When a writer waits | At its finish, for all its tables at once | At each statement, which adds deadlocks for transactions that certification orders anyway |
+| Lock modes | Shared and exclusive, on a table's name and its `ReadLocks` name, as in certification | PostgreSQL's eight. Two holders of `SHARE` would then conflict at their commits. |
+
+## An accepted data loss
+
+Review found two faults: the new history reuses the numbers of lost epochs. A home repeated its pending commands to the new
+leader, where an equal epoch exempts a writeset from certification although it was computed from lost rows. And it ignored every
+epoch up to its last one. The client now discards those commands (`HistoryChangeTest`), and `HomeRole` forgets its epoch.
+
+## What the certifier keeps of the old path
+
+The fence check stays, because a replay of a log of formats 1 to 4 must give the same verdicts. `ClaimHome` and
+`CertifyUnlessHomed` were never logged, and remain only as reserved tags.
 
 ## Wrong guess
 
