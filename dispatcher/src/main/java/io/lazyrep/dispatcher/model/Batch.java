@@ -207,8 +207,7 @@ public final class Batch {
 
   /** Returns {@code tables}, which it locks, and their {@link ReadLocks} if it can take those. */
   public List<String> addReadLocks(List<String> tables) {
-    return onlyLocksExplicitly()
-            && statements.stream().anyMatch(TableLockRequest::isAccessExclusiveLock)
+    return statements.stream().anyMatch(TableLockRequest::isAccessExclusiveLock)
         ? tables.stream().flatMap(table -> Stream.of(table, ReadLocks.getName(table))).toList()
         : tables;
   }

@@ -6,11 +6,13 @@ import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.lease.Lease;
 import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.InjectedFault;
+import io.lazyrep.core.writeset.ReadLocks;
 import io.lazyrep.dispatcher.model.ClusterErrors;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.LeaseTracker;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
+import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import java.time.Duration;
 import java.util.Objects;
@@ -25,21 +27,29 @@ import org.jspecify.annotations.Nullable;
 final class HeldLocks implements LeaseTracker.Holder {
   private final ClusterAccess cluster;
   private final LeaseTracker leases;
+  private final SessionContext session;
   private final Transaction transaction;
 
   /** What the batches whose results the client has seen can have locked. */
   private TableSet heldTables = TableSet.NONE;
+
+  /** What they can have read. */
+  private TableSet readTables = TableSet.NONE;
 
   /** What the run in flight can have locked by its end, on {@link #runReplica}. */
   private TableSet runTables = TableSet.NONE;
 
   private @Nullable ReplicaConnection runReplica;
   private @Nullable SqlError lossError;
+  private boolean isIdle;
 
-  HeldLocks(ClusterAccess cluster, LeaseTracker leases, Transaction transaction) {
+  /** The one try of the current idle period, until the next batch ends. */
+  private @Nullable IdleMove move;
+
+  HeldLocks(ClusterAccess cluster, SessionContext session, Transaction transaction) {
     this.cluster = cluster;
-    this.leases = leases;
-
+    leases = cluster.leases();
+    this.session = session;
     this.transaction = transaction;
   }
 
@@ -54,8 +64,25 @@ final class HeldLocks implements LeaseTracker.Holder {
     return !heldTables.isEmpty();
   }
 
-  boolean holdsAny(TableSet tables) {
-    return heldTables.overlaps(tables);
+  /** Whether a drain of {@code tables} waits for it. A read lock's drain waits only for writers. */
+  boolean delaysDrain(TableSet tables) {
+    return heldTables.overlaps(tables)
+        || (mayHoldLocks()
+            && tables.names().stream()
+                .map(ReadLocks::findTable)
+                .anyMatch(table -> table != null && readTables.contains(table)));
+  }
+
+  /** Whether its attempt is busy with the last step of an {@link IdleMove}. */
+  boolean isCompletingMove() {
+    return move != null && move.isProbing();
+  }
+
+  void recordBatchStart() {
+    isIdle = false;
+    if (move != null && !move.isProbing()) {
+      move.cancel();
+    }
   }
 
   void recordRun(ReplicaConnection replica, TableSet lockedTables) {
@@ -70,10 +97,14 @@ final class HeldLocks implements LeaseTracker.Holder {
     runTables = TableSet.NONE;
   }
 
-  void recordBatchEnd(TableSet lockedTables) {
+  /** {@code plan} is that of all its batches. */
+  void recordBatchEnd(BatchPlan plan) {
     recordEndOfRun();
+    isIdle = true;
+    move = isCompletingMove() ? move : null;
+    readTables = plan.accessedTables();
     if (transaction.hasStarted() && !transaction.hasLostAttempt()) {
-      heldTables = transaction.hasEffects() ? lockedTables : TableSet.NONE;
+      heldTables = transaction.hasEffects() ? plan.lockedTables() : TableSet.NONE;
     }
   }
 
@@ -113,7 +144,9 @@ final class HeldLocks implements LeaseTracker.Holder {
 
   void release() {
     leases.removeHolder(this);
-
+    if (move != null) {
+      move.cancel();
+    }
     heldTables = TableSet.NONE;
     recordEndOfRun();
   }
@@ -121,9 +154,16 @@ final class HeldLocks implements LeaseTracker.Holder {
   @Override
   public boolean holdsLocksAway(TableSet tables, ReplicaConnection home) {
     return (runReplica != home && runTables.overlaps(tables))
-        || (holdsAny(tables)
+        || (delaysDrain(tables)
             && !transaction.hasLostAttempt()
             && transaction.getAttempt().getReplica() != home);
+  }
+
+  @Override
+  public void moveIfIdle(ReplicaConnection home) {
+    if (isIdle && move == null && IdleMove.isPossible(session, transaction)) {
+      move = new IdleMove(cluster, session, transaction, home, this::recordLoss);
+    }
   }
 
   @Override
@@ -148,7 +188,7 @@ final class HeldLocks implements LeaseTracker.Holder {
       if (attempt.getEpoch() < lease.epoch()) {
         recordLoss(ClusterErrors.HOME_CHANGED);
       }
-    } else if (holdsAny(lease.tables())
+    } else if (heldTables.overlaps(lease.tables())
         && !attempt.hasEnded()
         && !attempt.getReplica().getId().equals(lease.homeId())) {
       onDrainTimeout();

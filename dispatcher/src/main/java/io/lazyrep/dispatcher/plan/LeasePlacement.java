@@ -85,12 +85,16 @@ public final class LeasePlacement implements HomePlacement {
     this.transaction = transaction;
     prediction = new HomePrediction(leases, session);
     indirectLocks = new IndirectLocks(session, transaction);
-    locks = new HeldLocks(cluster, leases, transaction);
+    locks = new HeldLocks(cluster, session, transaction);
   }
 
   @Override
   public Requirement plan(Batch batch, boolean finish, Options options) {
     locks.checkNotLost();
+    if (locks.isCompletingMove()) {
+      // It polls as for an analysis, and for about one round trip.
+      return Requirement.ANALYSIS;
+    }
     // An analysis could wait for the transaction's own table locks.
     boolean canAwait = options.canAwaitAnalysis() && !earlier.isOpaque();
     if (leases.hasRowLocks()
@@ -324,13 +328,14 @@ public final class LeasePlacement implements HomePlacement {
     if (finish) {
       release();
     } else {
-      locks.recordBatchEnd(earlier.lockedTables());
+      locks.recordBatchEnd(earlier);
     }
   }
 
   /** Precedes each batch. */
   public void recordBatchStart() {
     batchStartNanos = cluster.getNanoTime();
+    locks.recordBatchStart();
   }
 
   private BatchPlan planBatch(Batch batch, boolean finish) {
@@ -383,7 +388,7 @@ public final class LeasePlacement implements HomePlacement {
         || replica.getId().equals(leases.getHomeId())
         || !(current.needsHome() || followsLease(current))
         // The drain lets it commit where it is.
-        || (!current.needsHome() && locks.holdsAny(leases.getDrainedTables()))) {
+        || (!current.needsHome() && locks.delaysDrain(leases.getDrainedTables()))) {
       return false;
     }
     handoverTarget = replica;
@@ -415,7 +420,7 @@ public final class LeasePlacement implements HomePlacement {
     }
     // One that the drain waits for ends sooner where it is.
     boolean shouldMove =
-        canMove && followsLease(current) && !locks.holdsAny(leases.getDrainedTables());
+        canMove && followsLease(current) && !locks.delaysDrain(leases.getDrainedTables());
 
     return shouldMove || locksLeasedTable() ? Need.REQUIRED : Need.NONE;
   }

@@ -9,15 +9,12 @@ import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.model.ClusterErrors;
 import io.lazyrep.dispatcher.model.TransactionHistory;
 import io.lazyrep.dispatcher.plan.LeasePlacement;
+import io.lazyrep.dispatcher.plan.ReplayResults;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +34,7 @@ public final class TransactionReplay implements Attempt.Listener {
   private final Runnable readyCallback;
   private final Consumer<SqlError> abortCallback;
   private Freshness freshness;
-  private final ByteBuf output = Unpooled.buffer();
-  private final Deque<TransactionHistory.LockResult> lockResults = new ArrayDeque<>();
+  private ReplayResults results;
   private @Nullable HedgedExecution hedgedExecution;
   private @Nullable ReplicaConnection avoidedReplica;
   private boolean isMove;
@@ -63,6 +59,7 @@ public final class TransactionReplay implements Attempt.Listener {
     this.readyCallback = readyCallback;
     this.abortCallback = abortCallback;
     history = transaction.history;
+    results = new ReplayResults(history);
     freshness = session.createFreshness(false);
   }
 
@@ -160,9 +157,7 @@ public final class TransactionReplay implements Attempt.Listener {
   }
 
   private void startReplay() {
-    output.clear();
-    lockResults.clear();
-    lockResults.addAll(history.listLockResults());
+    results = new ReplayResults(history);
     hedgedExecution =
         new HedgedExecution(
             cluster,
@@ -213,9 +208,7 @@ public final class TransactionReplay implements Attempt.Listener {
 
   @Override
   public void onOutput(Attempt source, byte[] messages) {
-    output.writeBytes(messages);
-    source.acknowledge(messages.length);
-    if (output.readableBytes() > TransactionHistory.MAX_BYTES) {
+    if (!results.addOutput(source, messages)) {
       rejectReplay();
     }
   }
@@ -227,11 +220,7 @@ public final class TransactionReplay implements Attempt.Listener {
 
   @Override
   public void onLockCall(Attempt source, LockCall call) {
-    if (call instanceof LockCall.Claim claim && !claim.isIrreversible()) {
-      source.answerLockCall(true);
-    } else if (!lockResults.isEmpty() && lockResults.element().call().equals(call)) {
-      source.answerLockCall(lockResults.remove().result());
-    } else {
+    if (!results.answerLockCall(source, call)) {
       rejectReplay();
     }
   }
@@ -256,8 +245,7 @@ public final class TransactionReplay implements Attempt.Listener {
         abortCallback.accept(aborted.error());
       }
     } else if (completion.outcome() instanceof Outcome.Open open
-        && lockResults.isEmpty()
-        && history.matchesOutput(output.writeBytes(messages))
+        && results.matchesHistory(messages)
         && freshness.checkResult(source, history.createReplay(), completion.snapshotVersion())) {
       hedgedExecution = null;
       transaction.completeReplay(source, freshness);

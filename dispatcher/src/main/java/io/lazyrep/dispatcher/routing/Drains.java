@@ -18,6 +18,9 @@ import java.util.function.Predicate;
 final class Drains {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
+  /** Most writers end within this time, and so need no replay. */
+  private static final long MOVE_DELAY_NANOS = 50_000_000L;
+
   /** Just below the home's own timeout, so that a holder is marked before it loses its locks. */
   private static final long WRITER_TIMEOUT_NANOS = 1_900_000_000L;
 
@@ -101,6 +104,8 @@ final class Drains {
       writers.forEach(LeaseTracker.Holder::onDrainTimeout);
       drain.isAnswered = true;
       drain.home.send(new ReplicaRequest.Drained(drain.request.drainId()));
+    } else if (nowNanos - drain.startNanos >= MOVE_DELAY_NANOS) {
+      writers.forEach(writer -> writer.moveIfIdle(drain.home));
     }
   }
 

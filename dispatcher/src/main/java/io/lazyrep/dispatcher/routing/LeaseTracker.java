@@ -30,6 +30,9 @@ public final class LeaseTracker {
     /** Whether it can hold a lock of {@code tables} on another replica than {@code home}. */
     boolean holdsLocksAway(TableSet tables, ReplicaConnection home);
 
+    /** A drain waits for it. If it is idle, it should take its locks to {@code home}. */
+    void moveIfIdle(ReplicaConnection home);
+
     /** The home leases tables for which {@link #holdsLocksAway} holds, without waiting for it. */
     void onDrainTimeout();
 

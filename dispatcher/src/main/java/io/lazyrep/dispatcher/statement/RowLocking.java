@@ -2,6 +2,7 @@ package io.lazyrep.dispatcher.statement;
 
 import io.lazyrep.sql.StatementSyntax;
 import io.lazyrep.sql.Token;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 
@@ -29,8 +30,7 @@ public enum RowLocking {
           syntax.tokens().stream()
               .filter(token -> token.type() == Token.Type.STRING)
               .map(body -> scanText(body.value()))
-              .filter(RowLocking::observesLocks)
-              .findAny()
+              .max(Comparator.naturalOrder())
               .orElse(NONE);
       default ->
           syntax.isTruncated() ? scanText(syntax.text()) : scanTokens(syntax.tokens().iterator());
