@@ -1,22 +1,18 @@
-"""While only one of two replicas is in service, no base backup is stored.
+"""A base backup is stored while only one of two replicas is in service.
 
-The log grows until the certifiers refuse updates.
+The log would otherwise grow until the certifiers refuse updates.
 Trigger: one of two replicas is stopped when a base backup becomes due.
 Expected: the certifiers store a backup within 40 s.
-Actual: every attempt fails with "only 1 replicas are in service".
-Cause: `BackupJob.getRequiredWitnesses` (certifier, backup/BackupJob.java) counts the configured replicas, so
-  `listAvailableReplicas` requires a second one, also when the disk is low.
+Former cause: BackupJob required a comparison with a second replica, also when the disk was low.
 """
 
 import pytest
 
 from support.backups import BACKUP_SETTINGS, grow_log, has_base_backup
-from support.known_issues import known_issue
 from support.nodes import read_metric
 from support.waiting import wait_until
 
 
-@known_issue("no base backup was stored within")
 @pytest.mark.cluster(engine="embedded", dispatchers=1, settings=BACKUP_SETTINGS)
 def test_no_backup_with_one_replica(cluster):
     http_port = cluster.get_node("certifier-1")["http_port"]

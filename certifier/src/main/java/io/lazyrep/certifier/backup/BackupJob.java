@@ -36,6 +36,8 @@ final class BackupJob {
   private final CompletableFuture<ImageManifest> copy = new CompletableFuture<>();
   private CompletableFuture<?> spaceCheck = CompletableFuture.completedFuture(null);
 
+  private boolean needsWitness = true;
+
   /** The first replicas in {@code replicaIds} that are in service are used. */
   BackupJob(
       Reactor reactor,
@@ -52,11 +54,16 @@ final class BackupJob {
     this.pace = pace;
   }
 
-  /** Completes with the manifest of a backup that is checked and durable. */
-  CompletableFuture<ImageManifest> takeBackup() {
+  /** Completes with the manifest of a backup that is checked and durable.
+   *
+   * @param isComparisonOptional whether the only replica that answers may be copied without a witness
+   */
+  CompletableFuture<ImageManifest> takeBackup(boolean isComparisonOptional) {
     return ImageClient.collectOffers(reactor, replicaIds)
         .thenCompose(
             offers -> {
+              // A replica that answers without serving can have failed on the other one's commit.
+              needsWitness = replicaIds.size() > 1 && (!isComparisonOptional || offers.size() > 1);
               ImageClient source = new ImageClient(reactor, selectSource(offers));
               // The source retains its WAL while the connection is open.
               Cancellable diskCheck =
@@ -90,7 +97,7 @@ final class BackupJob {
 
   private String selectSource(Map<String, ImageResponse.Offer> offers) {
     offers.values().removeIf(offer -> !offer.canOpen());
-    if (offers.size() < (needsWitness() ? 2 : 1)) {
+    if (offers.size() < (needsWitness ? 2 : 1)) {
       throw new ImageTransferException("only " + offers.size() + " replicas are in service");
     }
     return offers.keySet().iterator().next();
@@ -110,18 +117,16 @@ final class BackupJob {
   private CompletableFuture<ImageManifest> copyImage(ImageClient client, ImageDirectory image) {
     String imageId = image.getManifest().id();
     LOG.info("taking backup {} from {}", imageId, client.getNodeId());
+    if (!needsWitness && replicaIds.size() > 1) {
+      LOG.warn("backup {} is compared with no second replica, because none answers", imageId);
+    }
     return new ImageCopy(reactor, store.getDisk(), client, image, pace)
         .copyImage(
             () ->
-                needsWitness()
+                needsWitness
                     ? ImageVerifier.verifyImage(
                         reactor, client, imageId, replicaIds, committedVersion)
                     : client.call(new ImageRequest.Capture(imageId, null)).thenRun(() -> {}))
         .thenApply(copied -> image.getManifest());
-  }
-
-  /** The only replica of a cluster has nothing to differ from. */
-  private boolean needsWitness() {
-    return replicaIds.size() > 1;
   }
 }

@@ -79,6 +79,9 @@ public final class BackupManager {
   /** Whether this node needs a backup that it has failed to take, to delegate or to fetch. */
   private volatile boolean isFailing;
 
+  /** Only the leader sets this. */
+  private volatile boolean isOverdue;
+
   private long nextFetchNanoTime;
   private CompletableFuture<?> ownBackup = CompletableFuture.completedFuture(null);
 
@@ -118,6 +121,7 @@ public final class BackupManager {
     schedule = new BackupSchedule(cluster.get(), nextFetchNanoTime);
     sizeEstimate = new BackupSizeEstimate(reactor);
     Gauge.builder("lazyrep.certifier.backup_failing", () -> isFailing ? 1 : 0).register(metrics);
+    Gauge.builder("lazyrep.certifier.backup_overdue", () -> isOverdue ? 1 : 0).register(metrics);
     Gauge.builder("lazyrep.certifier.next_backup_bytes", sizeEstimate::getSizeBytes)
         .strongReference(true)
         .register(metrics);
@@ -166,6 +170,7 @@ public final class BackupManager {
             && schedule.isBackupDue(view, isBackupUrgent(storage), space.getLogRoomBytes());
     hasLastFetchFailed &= Stream.of(backup, candidate).anyMatch(this::isMissing);
     isFailing = hasLastFetchFailed || (isDue && schedule.hasLastAttemptFailed());
+    updateOverdueState(view);
     if (isJobRunning) {
       return;
     }
@@ -187,6 +192,16 @@ public final class BackupManager {
     } else if (isDue && !isDeferred && schedule.isAttemptAllowed(now)) {
       runJob(
           delegateBackup(), succeeded -> schedule.recordResult(succeeded, reactor.getNanoTime()));
+    }
+  }
+
+  private void updateOverdueState(CertifierService.View view) {
+    boolean wasOverdue = isOverdue;
+    isOverdue = view.isLeader() && schedule.isBackupOverdue(view, space.getLogRoomBytes());
+    if (isOverdue && !wasOverdue) {
+      LOG.warn(
+          "the base backup is overdue: the log has grown by two intervals; unless backups fail, raise {}",
+          CertifierSettings.BACKUP_RATE_MB.key());
     }
   }
 
@@ -379,7 +394,7 @@ public final class BackupManager {
     Collections.rotate(replicaIds, -replicaRotation);
     ownBackup =
         new BackupJob(reactor, store, disk, replicaIds, this::readCommittedVersion, selectPace())
-            .takeBackup()
+            .takeBackup(schedule.isComparisonOptional(service.getView(), space.getLogRoomBytes()))
             .thenCompose(
                 manifest -> {
                   LOG.info("stored backup {} at {}", manifest.id(), manifest.position());

@@ -39,10 +39,29 @@ final class BackupSchedule {
    */
   boolean isBackupDue(CertifierService.View view, boolean isUrgent, long logRoomBytes) {
     BackupInfo latest = view.storage().getLatestBackup();
-    long grownBytes = view.logBytes() - (latest == null ? 0 : latest.logBytes());
     long version = latest == null ? 0 : latest.position().version();
-    return grownBytes >= (isUrgent ? 1 : computeIntervalBytes(latest, logRoomBytes))
+    return measureGrowth(view, latest) >= (isUrgent ? 1 : computeIntervalBytes(latest, logRoomBytes))
         || version < view.requiredBackupVersion();
+  }
+
+  /** Whether the log has grown by two intervals since the last backup that a quorum holds. */
+  boolean isBackupOverdue(CertifierService.View view, long logRoomBytes) {
+    BackupInfo backup = view.storage().backup();
+    return measureGrowth(view, backup) >= 2 * computeIntervalBytes(backup, logRoomBytes);
+  }
+
+  /**
+   * Whether a backup may omit the comparison with a second replica. It first waits for a quarter of
+   * the interval, so that a restart of that replica does not cost the comparison.
+   */
+  boolean isComparisonOptional(CertifierService.View view, long logRoomBytes) {
+    BackupInfo latest = view.storage().getLatestBackup();
+    return view.storage().isRefusingUpdates()
+        || measureGrowth(view, latest) >= computeIntervalBytes(latest, logRoomBytes) / 4 * 5;
+  }
+
+  private static long measureGrowth(CertifierService.View view, @Nullable BackupInfo backup) {
+    return view.logBytes() - (backup == null ? 0 : backup.logBytes());
   }
 
   long computeIntervalBytes(@Nullable BackupInfo latest, long logRoomBytes) {

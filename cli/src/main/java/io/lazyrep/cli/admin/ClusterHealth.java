@@ -58,7 +58,9 @@ public record ClusterHealth(List<String> outages, List<String> warnings) {
     String failingIds = joinIds(certifiers, node -> node.findStorage().isBackupFailing());
     if (!failingIds.isEmpty()) {
       warnings.add(
-          "The last base backup has failed, so the log grows. Read the log of " + failingIds + ".");
+          "The last base backup has failed or is overdue, so the log grows. Read the log of "
+              + failingIds
+              + ".");
     }
   }
 

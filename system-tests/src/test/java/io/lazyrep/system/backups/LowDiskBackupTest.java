@@ -40,7 +40,8 @@ class LowDiskBackupTest {
             .replicas(2)
             .certifiers(1)
             .dispatchers(1)
-            .set("backup.interval_kb", 8)
+            // The note of 20 KB makes a backup due, which still waits for a second replica.
+            .set("backup.interval_kb", 18)
             .start()) {
       cluster.execute("CREATE TABLE notes (note text)");
       cluster.kill("replica-2");
