@@ -50,13 +50,19 @@ public final class CertifierSettings {
           "How many replicas share a thread that sends the writeset stream. At most half of the"
               + " cores get such a thread.");
 
+  public static final Setting<Duration> LOG_RETENTION =
+      Setting.ofMillis(
+          "certifier.log_retention_ms",
+          Duration.ofHours(2).toMillis(),
+          "How long a writeset stays in the log although a backup covers it, so that a replica that"
+              + " was down for less needs no rebuild. Such writesets get at most half of the free space.");
+
   public static final Setting<Integer> LOG_RETENTION_KB =
       Setting.ofInt(
           "certifier.log_retention_kb",
-          512 << 10,
-          0,
-          "How much of the writeset log stays although a backup covers it, so that a replica that"
-              + " was down briefly needs no rebuild.");
+          -1,
+          -1,
+          "Unless it is -1, this size of the log is retained instead of certifier.log_retention_ms.");
 
   public static final Setting<Integer> MIN_FREE_DISK_MB =
       Setting.ofInt(
@@ -96,6 +102,7 @@ public final class CertifierSettings {
                   SEGMENT_KB,
                   STREAM_MEMORY_KB,
                   REPLICAS_PER_SENDER,
+                  LOG_RETENTION,
                   LOG_RETENTION_KB,
                   MIN_FREE_DISK_MB,
                   BACKUP_INTERVAL_KB,

@@ -54,9 +54,11 @@ final class BackupJob {
     this.pace = pace;
   }
 
-  /** Completes with the manifest of a backup that is checked and durable.
+  /**
+   * Completes with the manifest of a backup that is checked and durable.
    *
-   * @param isComparisonOptional whether the only replica that answers may be copied without a witness
+   * @param isComparisonOptional whether the only replica that answers may be copied without a
+   *     witness
    */
   CompletableFuture<ImageManifest> takeBackup(boolean isComparisonOptional) {
     return ImageClient.collectOffers(reactor, replicaIds)

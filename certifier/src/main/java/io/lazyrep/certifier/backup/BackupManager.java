@@ -166,8 +166,7 @@ public final class BackupManager {
     }
     inspectDisk(storage);
     boolean isDue =
-        view.isLeader()
-            && schedule.isBackupDue(view, isBackupUrgent(storage), space.getLogRoomBytes());
+        view.isLeader() && schedule.isBackupDue(view, isBackupUrgent(storage), getLogRoomBytes());
     hasLastFetchFailed &= Stream.of(backup, candidate).anyMatch(this::isMissing);
     isFailing = hasLastFetchFailed || (isDue && schedule.hasLastAttemptFailed());
     updateOverdueState(view);
@@ -197,7 +196,7 @@ public final class BackupManager {
 
   private void updateOverdueState(CertifierService.View view) {
     boolean wasOverdue = isOverdue;
-    isOverdue = view.isLeader() && schedule.isBackupOverdue(view, space.getLogRoomBytes());
+    isOverdue = view.isLeader() && schedule.isBackupOverdue(view, getLogRoomBytes());
     if (isOverdue && !wasOverdue) {
       LOG.warn(
           "the base backup is overdue: the log has grown by two intervals; unless backups fail, raise {}",
@@ -279,6 +278,7 @@ public final class BackupManager {
         .whenComplete(
             (usableBytes, failure) -> {
               space = describeSpace(failure != null ? -1 : usableBytes, backup);
+              stream.setMaxOptionalBytes(Math.max(0, getLogRoomBytes() / 2));
               boolean isLow = space.isLow();
               if (isLow == storage.lowDiskNodes().contains(nodeId)) {
                 isInspecting = false;
@@ -295,22 +295,24 @@ public final class BackupManager {
             });
   }
 
+  /** The writesets that only the retention keeps are deleted when the log needs their room. */
+  private long getLogRoomBytes() {
+    return space.getLogRoomBytes() + stream.getOptionalBytes();
+  }
+
   private DiskSpace describeSpace(long usableBytes, @Nullable BackupInfo backup) {
     ClusterConfig config = cluster.get();
     long backupBytes =
         sizeEstimate.getSizeBytes() == 0 && backup != null
             ? backup.sizeBytes()
             : sizeEstimate.getSizeBytes();
-    long retainedKb =
-        (long) config.get(CertifierSettings.LOG_RETENTION_KB)
-            + config.get(CertifierSettings.SEGMENT_KB);
     return new DiskSpace(
         usableBytes,
         (long) config.get(CertifierSettings.MIN_FREE_DISK_MB) << 20,
         Math.max(0, backupBytes - store.estimateReplacementBytes()),
         // The log must also make up for the growth from one backup to the next.
         stream.getStoredBytes()
-            - (retainedKb << 10)
+            - ((long) config.get(CertifierSettings.SEGMENT_KB) << 10)
             - backupBytes
             + (backup == null ? 0 : backup.sizeBytes()));
   }
@@ -394,7 +396,7 @@ public final class BackupManager {
     Collections.rotate(replicaIds, -replicaRotation);
     ownBackup =
         new BackupJob(reactor, store, disk, replicaIds, this::readCommittedVersion, selectPace())
-            .takeBackup(schedule.isComparisonOptional(service.getView(), space.getLogRoomBytes()))
+            .takeBackup(schedule.isComparisonOptional(service.getView(), getLogRoomBytes()))
             .thenCompose(
                 manifest -> {
                   LOG.info("stored backup {} at {}", manifest.id(), manifest.position());

@@ -40,7 +40,8 @@ final class BackupSchedule {
   boolean isBackupDue(CertifierService.View view, boolean isUrgent, long logRoomBytes) {
     BackupInfo latest = view.storage().getLatestBackup();
     long version = latest == null ? 0 : latest.position().version();
-    return measureGrowth(view, latest) >= (isUrgent ? 1 : computeIntervalBytes(latest, logRoomBytes))
+    return measureGrowth(view, latest)
+            >= (isUrgent ? 1 : computeIntervalBytes(latest, logRoomBytes))
         || version < view.requiredBackupVersion();
   }
 

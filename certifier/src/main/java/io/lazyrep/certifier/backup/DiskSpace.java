@@ -9,7 +9,7 @@ package io.lazyrep.certifier.backup;
  * @param reclaimableBytes the log that this backup will free
  */
 record DiskSpace(long usableBytes, long minimumBytes, long nextBackupBytes, long reclaimableBytes) {
-  static final DiskSpace UNLIMITED = new DiskSpace(Long.MAX_VALUE, 0, 0, 0);
+  static final DiskSpace UNLIMITED = new DiskSpace(Long.MAX_VALUE / 2, 0, 0, 0);
 
   /** Returns how much the log can grow until it takes the room of the next backup. */
   long getLogRoomBytes() {

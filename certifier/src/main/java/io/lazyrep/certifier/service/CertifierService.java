@@ -41,6 +41,7 @@ public final class CertifierService implements StateMachine {
       StorageState storage,
       boolean isLeader) {}
 
+  private static final Duration RETENTION_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final long MAX_UNWRITTEN_BYTES = 64 << 20;
 
   /**
@@ -86,6 +87,12 @@ public final class CertifierService implements StateMachine {
     consensus = consensusFactory.apply(this);
     clients = new ClientService(reactor, clock, cluster, consensus, () -> state, metrics);
     clients.start();
+    Duration retention = cluster.get(CertifierSettings.LOG_RETENTION);
+    reactor.scheduleRepeating(
+        RETENTION_CHECK_INTERVAL,
+        () ->
+            stream.setFirstRecentVersion(
+                state.findFirstVersionSince(clock.instant().minus(retention).getEpochSecond())));
     // The nodes take their snapshots in turn, so that a quorum's disks are never busy with one.
     List<NodeConfig> certifiers = cluster.getNodes(Role.CERTIFIER);
     bytesSinceSnapshot = snapshotIntervalBytes * certifiers.indexOf(node) / certifiers.size();

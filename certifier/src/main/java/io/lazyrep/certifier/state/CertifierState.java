@@ -449,6 +449,11 @@ public final class CertifierState {
     return logBytes;
   }
 
+  /** Returns the first version that was committed in {@code epochSecond} or later. */
+  public long findFirstVersionSince(long epochSecond) {
+    return commitTimes.findFirstVersion(epochSecond, position.version());
+  }
+
   /** Returns the least version that the base backup should have. */
   public long getRequiredBackupVersion() {
     return counters.getRequiredBackupVersion();

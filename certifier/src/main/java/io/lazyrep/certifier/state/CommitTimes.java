@@ -65,6 +65,22 @@ final class CommitTimes {
     return List.copyOf(selected);
   }
 
+  /** Returns the first version whose time is known to be {@code firstSecond} or later. */
+  long findFirstVersion(long firstSecond, long committedVersion) {
+    if (epochSecond < firstSecond) {
+      return committedVersion + 1;
+    }
+    long version = startVersion + 1;
+    for (var iterator = seconds.descendingIterator(); iterator.hasNext(); ) {
+      CommitSecond second = iterator.next();
+      if (second.epochSecond() < firstSecond) {
+        break;
+      }
+      version = second.firstVersion();
+    }
+    return version;
+  }
+
   Image exportImage() {
     return new Image(epochSecond, startVersion, List.copyOf(seconds));
   }

@@ -204,6 +204,26 @@ public final class WritesetStore implements AutoCloseable {
     }
   }
 
+  /**
+   * Deletes the oldest segments, until those that end before {@code version} have at most {@code
+   * maxBytes}. Returns their remaining size.
+   */
+  public long limitSizeBefore(long version, long maxBytes) throws IOException {
+    List<SegmentFile> earlierSegments =
+        segments.headMap(version).values().stream()
+            .filter(segment -> segment.getLastVersion() < version)
+            .toList();
+    long sizeBytes = earlierSegments.stream().mapToLong(SegmentFile::getSizeBytes).sum();
+    for (SegmentFile segment : earlierSegments) {
+      if (sizeBytes <= maxBytes) {
+        break;
+      }
+      sizeBytes -= segment.getSizeBytes();
+      deleteSegment(segment);
+    }
+    return sizeBytes;
+  }
+
   public long getSizeBytes() {
     return segments.values().stream().mapToLong(SegmentFile::getSizeBytes).sum();
   }

@@ -38,16 +38,22 @@ public final class StreamService {
   private final List<String> peerIds;
   private final WritesetLog log;
   private final StreamCompressor compressor;
+
+  /** Negative if the retention is a duration. */
   private final long retentionBytes;
+
   private final Duration scrubInterval;
   private final Set<SubscriberSession> sessions = new LinkedHashSet<>();
   private long leaderTerm = CertifierResponse.Leadership.NO_TERM;
   private long truncationLimit;
+  private long firstRecentVersion;
+  private long maxOptionalBytes = Long.MAX_VALUE;
   private boolean isDiskLow;
   private boolean isInspecting;
   private @Nullable GapFiller gapFiller;
   private volatile @Nullable String recoveryDetail;
   private volatile long storedBytes;
+  private volatile long optionalBytes;
   private volatile boolean isFetchStalled;
   private volatile long snapshotVersion;
 
@@ -191,6 +197,21 @@ public final class StreamService {
         });
   }
 
+  /** Sets the first version that is younger than {@code certifier.log_retention_ms}. */
+  public void setFirstRecentVersion(long version) {
+    reactor.execute(() -> firstRecentVersion = version);
+  }
+
+  /** Limits {@link #getOptionalBytes}, whatever the retention. */
+  public void setMaxOptionalBytes(long sizeBytes) {
+    reactor.execute(() -> maxOptionalBytes = sizeBytes);
+  }
+
+  /** The size of the stored writesets that a backup covers, and that only the retention keeps. */
+  public long getOptionalBytes() {
+    return optionalBytes;
+  }
+
   /** Returns null if the store holds every retained version. */
   public @Nullable String getRecoveryDetail() {
     IOException failure = log.getWriteFailure();
@@ -230,14 +251,17 @@ public final class StreamService {
     isInspecting = true;
     long retainedVersion = log.getRetainedVersion();
     long committedVersion = log.getCommittedVersion();
-    long keptBytes = isDiskLow ? 0 : retentionBytes;
+    long maxBytes = isDiskLow ? 0 : maxOptionalBytes;
     boolean wasFilling = gapFiller != null;
     boolean hadGap = !isComplete();
     long firstKeptVersion =
         isDiskLow ? retainedVersion : Math.min(retainedVersion, truncationLimit);
+    long firstUnexpiredVersion =
+        retentionBytes < 0 ? Math.min(firstKeptVersion, firstRecentVersion) : firstKeptVersion;
     log.accessStore(
         store -> {
-          store.truncateBefore(firstKeptVersion, keptBytes);
+          store.truncateBefore(firstUnexpiredVersion, Math.max(0, retentionBytes));
+          optionalBytes = store.limitSizeBefore(firstKeptVersion, maxBytes);
           storedBytes = store.getSizeBytes();
           if (hadGap && !wasFilling) {
             store.sync();
