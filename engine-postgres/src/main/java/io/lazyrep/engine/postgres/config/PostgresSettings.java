@@ -85,7 +85,8 @@ public final class PostgresSettings {
       Setting.ofMillis(
           "postgres.max_transaction_age_ms",
           1_800_000,
-          "The age at which a transaction is aborted with 25P04. An old snapshot slows its replica down.");
+          "The age at which a transaction is aborted with 25P04. An old snapshot slows its replica down."
+              + " VACUUM and pg_dump are exempt.");
 
   public static final Setting<Duration> RESPONSE_TIMEOUT =
       Setting.ofMillis(

@@ -439,7 +439,9 @@ public final class BackendPool {
     evictor.sweep(getBackends(), countStarvedWaiters(now), now);
     for (PooledBackend backend : getBackends()) {
       long ageNanos = now - backend.ownerChangeNanos;
-      if (backend.borrower != null && ageNanos > maxTransactionAge.toNanos()) {
+      if (backend.borrower != null
+          && ageNanos > maxTransactionAge.toNanos()
+          && backend.borrower.hasAgeLimit()) {
         backend.borrower.abortWith(ExecutionErrors.createTooOld(maxTransactionAge));
       }
     }

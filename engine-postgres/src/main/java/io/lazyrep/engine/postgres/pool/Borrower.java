@@ -32,6 +32,11 @@ public interface Borrower {
     return false;
   }
 
+  /** Whether it ends at {@code postgres.max_transaction_age_ms}. */
+  default boolean hasAgeLimit() {
+    return true;
+  }
+
   /** Whether its session held an advisory lock when it started. */
   default boolean hasAdvisoryLocks() {
     return false;

@@ -461,6 +461,17 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
     return suspension != null;
   }
 
+  /** pg_dump turns both timeouts off, to say that its transaction may take any time. */
+  @Override
+  public boolean hasAgeLimit() {
+    Map<String, String> assigned = start.state().settings();
+    boolean isUnlimitedRead =
+        start.isReadOnly()
+            && "0".equals(assigned.get("statement_timeout"))
+            && "0".equals(assigned.get("idle_in_transaction_session_timeout"));
+    return !isMaintenance() && !isUnlimitedRead;
+  }
+
   @Override
   public boolean hasAdvisoryLocks() {
     return start.hasAdvisoryLocks();
