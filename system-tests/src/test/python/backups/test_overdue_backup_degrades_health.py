@@ -26,6 +26,6 @@ def test_overdue_backup_degrades_health(cluster):
 
     kill_nodes(cluster, "certifier-1")
     cluster.run_command("cluster", "up", "--set=backup.rate_mb_per_second=100")
-    assert wait_until(lambda: get_metric(cluster, "certifier-1", "certifier_retained_version") > 1)
-    assert wait_until(lambda: cluster.get_status()["health"] == "ok"), cluster.get_status()
+    assert wait_until(lambda: get_metric(cluster, "certifier-1", "certifier_retained_version") > 1, 60)
+    assert wait_until(lambda: cluster.get_status()["health"] == "ok", 60), cluster.get_status()
     assert fetch_page(cluster, "certifier-1", "/health").strip() == "up"

@@ -76,7 +76,9 @@ public final class BackupManager {
   private DiskSpace space = DiskSpace.UNLIMITED;
   private boolean hasLastFetchFailed;
 
-  /** Whether this node needs a backup that it has failed to take, to delegate or to fetch. */
+  /**
+   * Whether this node needs a backup that is overdue, or that it has failed to take or to fetch.
+   */
   private volatile boolean isFailing;
 
   /** Only the leader sets this. */
@@ -168,8 +170,8 @@ public final class BackupManager {
     boolean isDue =
         view.isLeader() && schedule.isBackupDue(view, isBackupUrgent(storage), getLogRoomBytes());
     hasLastFetchFailed &= Stream.of(backup, candidate).anyMatch(this::isMissing);
-    isFailing = hasLastFetchFailed || (isDue && schedule.hasLastAttemptFailed());
     updateOverdueState(view);
+    isFailing = hasLastFetchFailed || isOverdue || (isDue && schedule.hasLastAttemptFailed());
     if (isJobRunning) {
       return;
     }

@@ -176,9 +176,13 @@ public final class NodeServer {
 
   private Response createHealthResponse(Function<NodeStatus, String> describer) {
     NodeStatus status = getStatus();
-    return status.isUp()
-        ? Response.ofText(200, "up")
-        : Response.ofText(503, describer.apply(status));
+    if (!status.isUp()) {
+      return Response.ofText(503, describer.apply(status));
+    }
+    // A rolling restart waits for status 200, and the node does serve.
+    boolean isDegraded = NodeMetrics.readStorage(metrics).isBackupFailing();
+    return Response.ofText(
+        200, isDegraded ? "degraded: the base backup has failed or is overdue" : "up");
   }
 
   private void stop() {
