@@ -3,6 +3,7 @@ package io.lazyrep.core.execution;
 import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.lease.HomeRequest;
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Protocol;
 import io.lazyrep.core.writeset.TransactionId;
 import java.time.Duration;
@@ -95,8 +96,15 @@ public sealed interface ReplicaRequest {
    */
   record YieldHome(long requestId, long epoch) implements ReplicaRequest {}
 
-  /** The sender has no open writer of the tables of a DrainRequested on another replica. */
-  record Drained(long drainId) implements ReplicaRequest {}
+  /**
+   * The sender has no open writer of the tables of a DrainRequested on another replica.
+   *
+   * @param hasWriters whether a trial has expired instead
+   */
+  record Drained(long drainId, boolean hasWriters) implements ReplicaRequest {}
+
+  /** Has the home drain {@code tables} for {@code trialNanos}, without a lease or an abort. */
+  record TryDrain(long requestId, TableSet tables, long trialNanos) implements ReplicaRequest {}
 
   /** The dispatcher has consumed {@code byteCount} bytes of Output messages. */
   record Acknowledge(long attemptId, int byteCount) implements ReplicaRequest {}

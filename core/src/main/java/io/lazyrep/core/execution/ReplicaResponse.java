@@ -98,9 +98,16 @@ public sealed interface ReplicaResponse {
   /** The reply to YieldHome. If {@code hasEpochEnded}, a takeover aborts no transaction. */
   record HomeYielded(long requestId, boolean hasEpochEnded) implements ReplicaResponse {}
 
-  /** The home will lease {@code tables} after a Drained from each link, or after a timeout. */
-  record DrainRequested(long drainId, TableSet tables, boolean isBrief)
+  /**
+   * The home will lease {@code tables} after a Drained from each link, or after a timeout.
+   *
+   * @param trialNanos that of a TryDrain, which no lease follows, or else 0
+   */
+  record DrainRequested(long drainId, TableSet tables, boolean isBrief, long trialNanos)
       implements ReplicaResponse {}
+
+  /** The reply to TryDrain. */
+  record DrainTried(long requestId, boolean hasWriters) implements ReplicaResponse {}
 
   /**
    * The log has answered the request that followed the drain, so later barriers show its result.

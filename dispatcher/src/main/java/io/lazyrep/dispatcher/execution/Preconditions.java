@@ -436,8 +436,40 @@ final class Preconditions implements BatchWaits {
         .noneMatch(statement -> statement.kind() == StatementKind.SET)) {
       attemptSettings = reply.settings();
     }
-    renewStartDeadline();
-    await();
+    WaitLimit limit = tables.isEmpty() ? null : findWriterLimit();
+    Runnable next =
+        () -> {
+          renewStartDeadline();
+          await();
+        };
+    if (limit == null) {
+      next.run();
+      return;
+    }
+    WriterWait wait =
+        new WriterWait(
+            cluster, session, transaction, TableSet.copyOf(tables), limit, next, errorCallback);
+    pending = wait;
+    wait.start();
+  }
+
+  /**
+   * Returns the limit for a {@link WriterWait}, if the batch certainly waits for the writers of its
+   * tables on one server. A block can skip its statements, or catch their errors.
+   */
+  private @Nullable WaitLimit findWriterLimit() {
+    TableLockRequest request = batch.getTableLocks();
+    if (request.purpose() == TableLockRequest.Purpose.MAINTENANCE_OPTIONS
+        || batch.getStatements().stream()
+            .anyMatch(statement -> statement.kind() == StatementKind.PROCEDURAL)) {
+      return null;
+    } else if (!request.waits()) {
+      return WaitLimit.ofNoWait(arrivalNanos);
+    }
+    TimeoutSettings timeouts = getTimeoutSettings();
+    return LockLimits.findLockLimit(timeouts, arrivalNanos) == null
+        ? null
+        : LockLimits.create(session, timeouts, arrivalNanos);
   }
 
   /**

@@ -100,10 +100,15 @@ final class Drains {
         holders.stream()
             .filter(holder -> holder.holdsLocksAway(drain.request.tables(), drain.home))
             .toList();
-    if (writers.isEmpty() || nowNanos - drain.startNanos >= WRITER_TIMEOUT_NANOS) {
-      writers.forEach(LeaseTracker.Holder::onDrainTimeout);
+    boolean isTrial = drain.request.trialNanos() > 0;
+    long timeoutNanos = isTrial ? drain.request.trialNanos() : WRITER_TIMEOUT_NANOS;
+    if (writers.isEmpty() || nowNanos - drain.startNanos >= timeoutNanos) {
+      if (!isTrial) {
+        writers.forEach(LeaseTracker.Holder::onDrainTimeout);
+      }
       drain.isAnswered = true;
-      drain.home.send(new ReplicaRequest.Drained(drain.request.drainId()));
+      drain.home.send(
+          new ReplicaRequest.Drained(drain.request.drainId(), isTrial && !writers.isEmpty()));
     } else if (nowNanos - drain.startNanos >= MOVE_DELAY_NANOS) {
       writers.forEach(writer -> writer.moveIfIdle(drain.home));
     }

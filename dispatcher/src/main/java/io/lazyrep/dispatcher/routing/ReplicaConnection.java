@@ -361,6 +361,8 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
       drains.get().ifPresent(open -> open.startDrain(this, drain));
     } else if (message instanceof ReplicaResponse.DrainEnded drain) {
       drains.get().ifPresent(open -> open.endDrain(this, drain.drainId()));
+    } else if (message instanceof ReplicaResponse.DrainTried tried) {
+      completeLookup(tried.requestId(), message);
     } else if (message instanceof ReplicaResponse.HomeYielded yielded) {
       completeLookup(yielded.requestId(), message);
     } else if (message instanceof ReplicaResponse.HomeNamed named) {

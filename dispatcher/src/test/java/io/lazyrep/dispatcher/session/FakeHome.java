@@ -59,6 +59,8 @@ final class FakeHome {
       admitRun(link, run);
     } else if (request instanceof ReplicaRequest.Drained drained) {
       grantTables(drained.drainId());
+    } else if (request instanceof ReplicaRequest.TryDrain trial) {
+      link.send(new ReplicaResponse.DrainTried(trial.requestId(), false));
     } else if (request instanceof ReplicaRequest.Submit submit) {
       submitWriteset(link, submit);
     } else if (request instanceof ReplicaRequest.RollBack rollBack
@@ -96,7 +98,8 @@ final class FakeHome {
             link.send(new ReplicaResponse.DrainEnded(drainId));
             attempt.startRun(run);
           });
-      link.send(new ReplicaResponse.DrainRequested(drainId, home.leasedTables(), home.isBrief()));
+      link.send(
+          new ReplicaResponse.DrainRequested(drainId, home.leasedTables(), home.isBrief(), 0));
       replica.reactor.schedule(DRAIN_TIMEOUT, () -> grantTables(drainId));
     }
   }

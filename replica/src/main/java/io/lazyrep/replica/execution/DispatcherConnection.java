@@ -101,7 +101,15 @@ public final class DispatcherConnection
                   .acquireHome(acquire.previousEpoch())
                   .thenApply(lease -> new ReplicaResponse.HomeNamed(acquire.requestId(), lease)));
     } else if (message instanceof ReplicaRequest.Drained drained) {
-      agent.getHomeRole().getDrains().onDrained(this, drained.drainId());
+      agent.getHomeRole().getDrains().onDrained(this, drained.drainId(), drained.hasWriters());
+    } else if (message instanceof ReplicaRequest.TryDrain trial) {
+      agent
+          .getHomeRole()
+          .getDrains()
+          .tryDrain(
+              trial.tables(),
+              trial.trialNanos(),
+              hasWriters -> send(new ReplicaResponse.DrainTried(trial.requestId(), hasWriters)));
     } else if (message instanceof ReplicaRequest.Admit admit) {
       withAttempt(admit.attemptId(), AgentAttempt::admit);
     } else if (message instanceof ReplicaRequest.Accept accept) {

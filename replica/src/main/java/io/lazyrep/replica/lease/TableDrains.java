@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -24,7 +25,12 @@ public final class TableDrains {
     void send(ReplicaResponse response);
   }
 
-  private record Drain(Set<DispatcherLink> awaitedLinks, Cancellable timer, LongConsumer task) {}
+  /** Runs when each link has answered, or one has reported writers. */
+  private interface Continuation {
+    void run(long drainId, boolean hasWriters);
+  }
+
+  private record Drain(Set<DispatcherLink> awaitedLinks, Cancellable timer, Continuation task) {}
 
   private final Scheduler scheduler;
   private final Set<DispatcherLink> links = new LinkedHashSet<>();
@@ -41,7 +47,7 @@ public final class TableDrains {
 
   public void removeLink(DispatcherLink link) {
     links.remove(link);
-    List.copyOf(drainsById.keySet()).forEach(drainId -> onDrained(link, drainId));
+    List.copyOf(drainsById.keySet()).forEach(drainId -> onDrained(link, drainId, false));
   }
 
   /**
@@ -49,28 +55,48 @@ public final class TableDrains {
    * after {@link #TIMEOUT}.
    */
   void drainTables(TableSet tables, boolean isBrief, LongConsumer task) {
+    startDrain(tables, isBrief, 0, (drainId, hasWriters) -> task.accept(drainId));
+  }
+
+  /** Handles a {@code TryDrain}, and tells {@code callback} whether writers have outlasted it. */
+  public void tryDrain(TableSet tables, long trialNanos, Consumer<Boolean> callback) {
+    startDrain(
+        tables,
+        false,
+        trialNanos,
+        (drainId, hasWriters) -> {
+          reportEnd(drainId);
+          callback.accept(hasWriters);
+        });
+  }
+
+  private void startDrain(TableSet tables, boolean isBrief, long trialNanos, Continuation task) {
     long drainId = ++lastDrainId;
-    Cancellable timer = scheduler.schedule(TIMEOUT, () -> finishDrain(drainId));
+    Cancellable timer = scheduler.schedule(TIMEOUT, () -> finishDrain(drainId, false));
     drainsById.put(drainId, new Drain(new LinkedHashSet<>(links), timer, task));
-    links.forEach(link -> link.send(new ReplicaResponse.DrainRequested(drainId, tables, isBrief)));
+    ReplicaResponse request =
+        new ReplicaResponse.DrainRequested(drainId, tables, isBrief, trialNanos);
+    links.forEach(link -> link.send(request));
   }
 
   void reportEnd(long drainId) {
     links.forEach(link -> link.send(new ReplicaResponse.DrainEnded(drainId)));
   }
 
-  public void onDrained(DispatcherLink link, long drainId) {
+  public void onDrained(DispatcherLink link, long drainId, boolean hasWriters) {
     Drain drain = drainsById.get(drainId);
-    if (drain != null && drain.awaitedLinks().remove(link) && drain.awaitedLinks().isEmpty()) {
-      finishDrain(drainId);
+    if (drain != null
+        && drain.awaitedLinks().remove(link)
+        && (hasWriters || drain.awaitedLinks().isEmpty())) {
+      finishDrain(drainId, hasWriters);
     }
   }
 
-  private void finishDrain(long drainId) {
+  private void finishDrain(long drainId, boolean hasWriters) {
     Drain drain = drainsById.remove(drainId);
     if (drain != null) {
       drain.timer().cancel();
-      drain.task().accept(drainId);
+      drain.task().run(drainId, hasWriters);
     }
   }
 }
