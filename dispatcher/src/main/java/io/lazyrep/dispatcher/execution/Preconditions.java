@@ -427,7 +427,6 @@ final class Preconditions implements BatchWaits {
         Stream.concat(
                 reply.tables().stream(), reply.treeMembers().stream().map(TreeMember::rootName))
             .toList();
-    lease.addLeasedTables(TableSet.copyOf(batch.addReadLocks(tables)), needsIdleTables(reply));
     lockedTableVersions =
         reply.tables().stream()
             .distinct()
@@ -439,6 +438,8 @@ final class Preconditions implements BatchWaits {
     WaitLimit limit = tables.isEmpty() ? null : findWriterLimit();
     Runnable next =
         () -> {
+          lease.addLeasedTables(
+              TableSet.copyOf(batch.addReadLocks(tables)), needsIdleTables(reply));
           renewStartDeadline();
           await();
         };
