@@ -17,7 +17,7 @@ from support.sql import execute_all, try_execute_all
 def test_retry_fence_blocks_unrelated_writer(cluster):
     with concurrent.futures.ThreadPoolExecutor() as executor:
         cluster.retry_transaction(SCHEMA)
-        seller, holder = cluster.connect(replica=1), cluster.connect()
+        seller, holder = cluster.connect(), cluster.connect()
         cache_analyses(seller)
         execute_all(holder, "BEGIN", "SELECT now()")
         execute_all(seller, "BEGIN", READ_SQL, SALE_SQL, "COMMIT", "SET lock_timeout = '3s'")

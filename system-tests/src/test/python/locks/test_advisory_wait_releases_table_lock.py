@@ -29,7 +29,7 @@ def test_advisory_wait_releases_table_lock(cluster):
     with concurrent.futures.ThreadPoolExecutor() as executor, contextlib.closing(holder):
         commit = executor.submit(try_execute, waiter, "SELECT pg_advisory_xact_lock(1); COMMIT")
         write = executor.submit(try_execute, writer, "INSERT INTO seats VALUES (2)")
-        wait_for_result(lambda: write.done() or len(cluster.retry_transaction(LIST_WAITERS_SQL)) == 2, "both lock waits")
+        wait_for_result(lambda: write.done() or cluster.retry_transaction(LIST_WAITERS_SQL) == 2, "both lock waits")
         finished, _ = concurrent.futures.wait([commit, write], WAIT_SECONDS)
     assert not finished, f"statements have passed a lock: {[future.result() for future in finished]}"
     assert [commit.result()[1], write.result()[1]] == [None, None]

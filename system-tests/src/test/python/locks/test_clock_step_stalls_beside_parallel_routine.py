@@ -17,7 +17,7 @@ from support.waiting import wait_for_result
 TIMEOUT_SECONDS = 15
 
 
-@known_issue("the waiter did not get the released lock", race="the order of the sessions is not forced")
+@known_issue("the waiter did not get the released lock")
 def test_clock_step_stalls_beside_parallel_routine():
     with create_cluster_with_clock() as (cluster, clock_path):
         label = "SAFE"

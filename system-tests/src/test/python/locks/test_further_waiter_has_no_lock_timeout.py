@@ -21,7 +21,7 @@ COUNT_WAITERS_SQL = "SELECT count(*) FROM pg_lock_status() WHERE NOT granted"
 TIMEOUT_SECONDS = 15
 
 
-@known_issue("a lock_timeout of 2 s did not expire", race="the order of the sessions is not forced")
+@known_issue("a lock_timeout of 2 s did not expire")
 @pytest.mark.cluster(replicas=1, dispatchers=1, settings=SETTINGS)
 def test_further_waiter_has_no_lock_timeout(cluster):
     cluster.retry_transaction(

@@ -9,6 +9,7 @@ Former cause: as in test_reload_with_ddl_hangs_cluster.py. pg_get_function_sqlbo
 
 import pytest
 
+from support.home import find_home, find_other_replica
 from support.sql import execute, find_error
 from support.waiting import wait_until
 
@@ -17,11 +18,11 @@ def test_idle_table_lock_stops_apply(cluster):
     body = "RETURN (SELECT count(*) FROM prices)"
     cluster.execute("CREATE TABLE prices (id int PRIMARY KEY); CREATE TABLE seats (id int PRIMARY KEY)")
     cluster.execute(f"CREATE FUNCTION count_prices() RETURNS bigint LANGUAGE sql STABLE {body}")
-    holder, reader = cluster.connect(replica=1), cluster.connect(replica=1)
+    holder, reader = cluster.connect(), cluster.connect(replica=find_home(cluster))
     execute(holder, "BEGIN")
     execute(holder, "LOCK TABLE prices")
-    cluster.execute("CREATE ROLE analyst", replica=2)
-    cluster.execute("INSERT INTO seats VALUES (1)", replica=2)
+    cluster.execute("CREATE ROLE analyst")
+    cluster.execute("INSERT INTO seats VALUES (1)", replica=find_other_replica(cluster))
     if wait_until(lambda: find_error(reader, "SELECT * FROM seats") is None, 30):
         return
-    pytest.fail(f"after 30 s, a read of seats on replica-1 gets {find_error(reader, 'SELECT * FROM seats')!r}")
+    pytest.fail(f"after 30 s, a read of seats at home gets {find_error(reader, 'SELECT * FROM seats')!r}")

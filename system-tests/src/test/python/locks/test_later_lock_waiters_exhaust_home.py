@@ -7,12 +7,12 @@ Cause: LockWaiterQueue can take the backend only from a waiter that has returned
 """
 
 import concurrent.futures
-import time
 
 import pytest
 
 from support.known_issues import known_issue
 from support.sql import execute, find_error
+from support.waiting import wait_for_result
 
 
 def place_order(connection, show_id):
@@ -25,7 +25,7 @@ def place_order(connection, show_id):
     return error[:5] if error else "success"
 
 
-@known_issue("the transaction on the other row: 57P03", race="the order of the sessions is not forced")
+@known_issue("the transaction on the other row: 57P03")
 @pytest.mark.cluster(replicas=1, dispatchers=1, settings={"postgres.max_connections": 20})
 def test_later_lock_waiters_exhaust_home(cluster):
     cluster.execute("CREATE TABLE shows (id int PRIMARY KEY); INSERT INTO shows VALUES (1), (2);"
@@ -35,10 +35,9 @@ def test_later_lock_waiters_exhaust_home(cluster):
     execute(holder, "SELECT * FROM shows WHERE id = 1 FOR UPDATE")
     waiters = [cluster.connect() for _ in range(24)]
     with concurrent.futures.ThreadPoolExecutor(len(waiters)) as executor:
-        for waiter in waiters:
-            executor.submit(place_order, waiter, 1)
+        futures = [executor.submit(place_order, waiter, 1) for waiter in waiters]
         try:
-            time.sleep(5)
+            wait_for_result(lambda: any(future.done() for future in futures), "a waiter that gets no connection")
             outcome = place_order(cluster.connect(), 2)
         finally:
             holder.close()

@@ -1,7 +1,8 @@
 """LOCK TABLE of one partition aborts a writer that has read only another partition.
 
 On one server the two share no lock, and docs/sql.md names only readers of the locked table.
-Trigger: a seller queries the partition holds_1 by name. A holder locks holds_2, and commits first.
+Trigger: a seller, which cannot be replayed, queries the partition holds_1 by name.
+  A holder locks holds_2, and commits first.
 Cause: ConflictKeyBuilder.addExclusiveReadLocks and StatementFacts.queriedTables both use the name of the root.
 """
 
@@ -13,14 +14,14 @@ from support.sql import execute_all, try_execute_all
 
 
 @known_issue("error of the seller: 40001")
-@pytest.mark.cluster(dispatchers=1)
+@pytest.mark.cluster(replicas=1, dispatchers=1)
 def test_partition_lock_aborts_other_reader(cluster):
     cluster.retry_transaction("CREATE TABLE sales (seat int); CREATE TABLE holds (seat int) PARTITION BY LIST (seat)")
     for seat in 1, 2:
         cluster.retry_transaction(f"CREATE TABLE holds_{seat} "
                                   + (f"PARTITION OF holds FOR VALUES IN ({seat})"))
-    seller, holder = cluster.connect(replica=1), cluster.connect(replica=1)
-    statements = ["BEGIN", "SELECT seat FROM holds_1", SALE_SQL]
+    seller, holder = cluster.connect(), cluster.connect()
+    statements = ["BEGIN", "SELECT now()", "SELECT seat FROM holds_1", SALE_SQL]
     execute_all(seller, *(statements + ["ROLLBACK"]) * 5, *statements)
     execute_all(holder, "BEGIN", "LOCK holds_2", "INSERT INTO holds_2 VALUES (2)", "COMMIT")
     error = try_execute_all(seller, "COMMIT")

@@ -1,10 +1,9 @@
-"""After ROLLBACK TO, a leading read passes a LOCK TABLE again, and a seat is held and sold.
+"""After ROLLBACK TO, a transaction must keep the table lock of its earlier read.
 
 Trigger: at READ COMMITTED, a seller reads the holds, and rolls its first write back to a savepoint. A holder then locks
   the holds, finds no sale, and commits after the seller. Another holder has committed within the last minute.
-Expected: the holder waits, or one of them gets 40001.
-Former cause: ReadLockTracker.lockDetachedTables takes its lock inside the savepoint. ROLLBACK TO releases the lock, but
-  the table stays in lockedDetachedTables, so the writeset lacks the mark of an unlocked read.
+Expected: the holder waits, and finds the sale.
+Former cause: the read ran as a transaction of its own, and its lock was taken again inside the savepoint.
 """
 
 import concurrent.futures
@@ -20,8 +19,7 @@ def test_savepoint_releases_read_lock():
     with concurrent.futures.ThreadPoolExecutor() as executor, Cluster(dispatchers=1) as cluster:
         cluster.retry_transaction(SCHEMA)
         seller, holder = cluster.connect(), cluster.connect()
-        for connection in cluster.connect(replica=1), cluster.connect(replica=2), seller:
-            cache_analyses(connection)
+        cache_analyses(seller)
         execute_all(holder, BEGIN_READ_COMMITTED, "LOCK holds", "INSERT INTO holds VALUES (5)", "COMMIT")
         execute_all(seller, BEGIN_READ_COMMITTED, READ_SQL, "SAVEPOINT attempt", "INSERT INTO sales VALUES (2)",
                     "ROLLBACK TO attempt")
@@ -29,4 +27,4 @@ def test_savepoint_releases_read_lock():
         wait_for_result(lambda: future.done() or cluster.retry_transaction(LIST_WAITERS_SQL), "the lock wait")
         errors = try_execute_all(seller, SALE_SQL, "COMMIT"), future.result(30) or try_execute_all(holder, "COMMIT")
         seats = cluster.retry_transaction(OVERSOLD_SQL)
-    assert not seats, f"seats that are both held and sold: {seats}; errors of the seller and the holder: {errors}"
+    assert (seats, errors) == ([], (None, None)), "the seats that are both held and sold, and the errors"

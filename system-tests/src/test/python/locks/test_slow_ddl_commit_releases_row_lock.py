@@ -1,8 +1,8 @@
-"""At READ COMMITTED, the waiter for a row gets its old value if the commit of a holder with DDL takes over 5 s.
+"""At READ COMMITTED, the waiter for a row must not get its old value if the commit of a holder with DDL takes over 5 s.
 
 Trigger: the applier is paused during the holder's COMMIT.
 Expected: the waiter reads the holder's update, as on one server.
-Cause: such a holder is rolled back and applied, and EarlyLockReleases withholds the waiter's result only for 5 s.
+Former cause: such a holder is rolled back and applied, and the engine withheld the waiter's result only for 5 s.
 """
 
 import concurrent.futures
@@ -10,7 +10,6 @@ import contextlib
 
 import pytest
 
-from support.known_issues import known_issue
 from support.lock_release import NO_EARLY_APPLY_SETTINGS, start_waiting_statement
 from support.processes import find_applier_pid, pause_process
 from support.sql import call_with_retry, execute, try_execute
@@ -31,11 +30,9 @@ def migrate_beside_waiter(cluster):
             concurrent.futures.wait([future])
         rows, sqlstate = future.result()
         sqlstate = sqlstate or try_execute(waiter, "UPDATE migrations SET version = version + 1; COMMIT")[1]
-        assert rows != [(version - 1,)], f"the holder committed version {version}; the waiter read {rows}, SQLSTATE {sqlstate}"
+        assert (rows, sqlstate) == ([(version,)], None), f"the holder committed version {version}"
 
 
-@known_issue(r"the holder committed version 1; the waiter read \[\(0,\)\]",
-             race="the order of the sessions is not forced")
 @pytest.mark.cluster(replicas=1, dispatchers=1, settings=NO_EARLY_APPLY_SETTINGS)
 def test_slow_ddl_commit_releases_row_lock(cluster):
     cluster.retry_transaction("CREATE TABLE migrations (id int PRIMARY KEY, version int)")

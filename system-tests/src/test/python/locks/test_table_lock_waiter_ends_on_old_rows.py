@@ -1,11 +1,10 @@
-"""At READ COMMITTED, the error of a waiter for a table lock comes from the old rows.
+"""At READ COMMITTED, the error of a waiter for a table lock must not come from the old rows.
 
 Promise: a statement that has waited for a lock sees the holder's commit.
 Trigger: the holder also runs DDL. The waiter has run an earlier statement, and inserts a key that the holder has
   deleted. The applier is paused meanwhile.
 Expected: the insertion succeeds.
-Actual: it gets 23505.
-Cause: the holder is rolled back and applied. The waiter reads in between, and only a first statement is repeated.
+Former cause: the holder is rolled back and applied. The waiter read in between, and got 23505.
 """
 
 import concurrent.futures
@@ -13,7 +12,6 @@ import contextlib
 
 import pytest
 
-from support.known_issues import known_issue
 from support.lock_release import NO_EARLY_APPLY_SETTINGS, start_waiting_statement
 from support.processes import find_applier_pid, pause_process
 from support.sql import RETRYABLE_SQLSTATES, call_with_retry, execute
@@ -35,7 +33,6 @@ def run_waiter(cluster):
         return future.result()
 
 
-@known_issue("SQLSTATE of the insertion of the deleted key: 23505", race="the order of the sessions is not forced")
 @pytest.mark.cluster(replicas=1, dispatchers=1, settings=NO_EARLY_APPLY_SETTINGS)
 def test_table_lock_waiter_ends_on_old_rows(cluster):
     cluster.retry_transaction("CREATE TABLE holds (seat int PRIMARY KEY)")

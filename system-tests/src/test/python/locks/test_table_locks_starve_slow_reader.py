@@ -25,7 +25,7 @@ def repeat_lock(holder, mode, stop_event):
 def test_table_locks_starve_slow_reader(cluster):
     with concurrent.futures.ThreadPoolExecutor() as executor:
         cluster.retry_transaction(f"{SCHEMA}; CREATE TABLE numbers AS SELECT generate_series(1, 1400) n")
-        writer, holder = cluster.connect(replica=1), cluster.connect(replica=2)
+        writer, holder = cluster.connect(), cluster.connect()
         execute_all(writer, *[SLOW_SQL] * 3)
         stop_event = threading.Event()
         future = executor.submit(repeat_lock, holder, "ACCESS EXCLUSIVE", stop_event)

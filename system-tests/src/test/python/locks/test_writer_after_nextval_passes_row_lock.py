@@ -25,7 +25,7 @@ ROUND_COUNT = 20
 
 
 def run_round(executor, holder, buyer, observer, seat, read_sql, volatile_sql):
-    """Returns whether the UPDATE waited, and the SQLSTATE of the holder."""
+    """Returns whether the UPDATE waited, and the SQLSTATE of the holder, or of a buyer that has failed to move home."""
     for _ in range(20):
         for sql in ("BEGIN", read_sql, "COMMIT"):
             execute(buyer, sql)
@@ -35,7 +35,10 @@ def run_round(executor, holder, buyer, observer, seat, read_sql, volatile_sql):
     execute(buyer, read_sql)
     if volatile_sql:
         execute(buyer, volatile_sql)
-    execute(buyer, f"INSERT INTO orders VALUES ({seat})")
+    if sqlstate := try_execute(buyer, f"INSERT INTO orders VALUES ({seat})")[1]:
+        for connection in (buyer, holder):
+            execute(connection, "ROLLBACK")
+        return False, sqlstate
     update = executor.submit(lambda: [try_execute(buyer, sql) for sql in (
         f"UPDATE seats SET holder = 2 WHERE id = {seat} AND holder IS NULL", "COMMIT")])
     wait_for_result(lambda: update.done() or retry_transaction(
@@ -65,6 +68,6 @@ def test_writer_after_nextval_passes_row_lock(cluster):
                 print(volatile_sql, results)
                 # A statement has no profile at its first use.
                 failure_counts[volatile_sql] = sum(result != (True, None) for result in results[1:])
-    # The first transaction of a kind passes the lock, and so does one that starts while the home is slow.
+    # The first transaction of a kind cannot move home, and neither can one that starts while the home is slow.
     assert max(failure_counts.values()) < ROUND_COUNT / 2, (
         f"UPDATEs that passed the row lock or aborted its holder, of {ROUND_COUNT}: {failure_counts}")

@@ -2,7 +2,9 @@
 
 import contextlib
 
+from support.nodes import fetch_page
 from support.sql import execute, retry_transaction
+from support.waiting import wait_for_result
 
 
 def find_home(cluster):
@@ -17,3 +19,11 @@ def find_home(cluster):
 def find_other_replica(cluster):
     """Returns the number of a replica that is not the home."""
     return find_home(cluster) % cluster.replica_count + 1
+
+
+def wait_for_lease_release(cluster):
+    """Waits until no table is leased, so that writers can run on every replica."""
+    def has_lease(replica):
+        return "lazyrep_replica_leased_table{" in (fetch_page(cluster, f"replica-{replica}", "/metrics") or "")
+
+    wait_for_result(lambda: not any(map(has_lease, range(1, cluster.replica_count + 1))), "the release of all leases")
