@@ -62,6 +62,7 @@ public final class CapturedChanges {
 
   private @Nullable LargeSubmission submission;
   private boolean keepsLocks;
+  private boolean comparesKeys = true;
   private TableSet leasedTables = TableSet.NONE;
   private Function<Command.AddPart, Command> partWrapper = part -> part;
 
@@ -118,6 +119,15 @@ public final class CapturedChanges {
   /** Tells whether the transaction stays open while its writeset is built, and until its commit. */
   public void setKeepsLocks(boolean keepsLocks) {
     this.keepsLocks = keepsLocks;
+  }
+
+  public boolean keepsLocks() {
+    return keepsLocks;
+  }
+
+  /** Declares that native locks have decided its conflicts, so that new keys cannot miss one. */
+  public void skipKeyComparison() {
+    comparesKeys = false;
   }
 
   /**
@@ -281,7 +291,8 @@ public final class CapturedChanges {
             && Long.parseLong(schemaHash.getText(0)) != catalog.getObjectNamesHash();
     boolean dependsOnSchema = changesSchema || !hasOnlySelfContainedTables(catalog);
     if ((hasNewerGlobalChange && dependsOnSchema)
-        || (isCatalogNewer && (hasHiddenDdl || haveKeysChanged(catalog, member)))) {
+        || (isCatalogNewer
+            && (hasHiddenDdl || (comparesKeys && haveKeysChanged(catalog, member))))) {
       throw CaptureErrors.createSchemaConflict();
     }
     if (hasHiddenDdl) {

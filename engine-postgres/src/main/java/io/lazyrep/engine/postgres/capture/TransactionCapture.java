@@ -5,7 +5,6 @@ import io.lazyrep.core.memory.MemoryBudget;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
 import io.lazyrep.engine.postgres.apply.IndexMembership;
 import io.lazyrep.engine.postgres.catalog.Catalog;
-import io.lazyrep.engine.postgres.catalog.TableName;
 import io.lazyrep.engine.postgres.changes.ConcurrentCommit;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
@@ -43,9 +42,6 @@ public final class TransactionCapture {
   private static final String EXTRACT_ROW_LOCKS =
       "SELECT * FROM lazyrep_internal.extract_row_locks(lazyrep_internal.unwrap_secret($1),"
           + " pg_catalog.encode(lazyrep_internal.unwrap_secret($2), 'escape'), $3::pg_catalog.pg_lsn[])";
-  private static final String LOCK_READ_TABLE =
-      "SELECT lazyrep_internal.lock_read_table(lazyrep_internal.unwrap_secret($1),"
-          + " $2::pg_catalog.bytea)";
   private static final String RECORD_DDL =
       "SELECT lazyrep_internal.record_ddl(lazyrep_internal.unwrap_secret($1),"
           + " lazyrep_internal.read_ddl_settings(), $2::pg_catalog.text)";
@@ -64,6 +60,7 @@ public final class TransactionCapture {
   private boolean hasOnlyPlainDml = true;
   private @Nullable String unrecordedDdl;
   private boolean commitsConcurrentIndex;
+  private boolean hasExtractedEvents;
   private @Nullable CapturedChanges lastChanges;
 
   public TransactionCapture(CaptureContext context, BackendConnection connection) {
@@ -136,6 +133,11 @@ public final class TransactionCapture {
     rows.removeReturned(savepointNumber);
   }
 
+  /** Whether a second extraction would duplicate events. */
+  public boolean hasExtractedEvents() {
+    return hasExtractedEvents;
+  }
+
   /** Whether it needs {@link #enqueueExtraction} even if the row triggers have stayed suspended. */
   public boolean needsExtraction() {
     return walRanges != null || mayHaveDeferredChecks();
@@ -195,12 +197,6 @@ public final class TransactionCapture {
     return BulkCopy.parse(text, context, rows);
   }
 
-  /** Locks {@code table} as a query would, whatever the privileges of the session. */
-  public void enqueueReadLock(BackendConnection connection, TableName table) {
-    connection.enqueue(
-        LOCK_READ_TABLE, context.secret(), table.toSql().getBytes(StandardCharsets.UTF_8));
-  }
-
   /** Must follow a DDL statement in its pipeline segment. */
   public void enqueueAfterStatement(BackendConnection connection) {
     if (unrecordedDdl != null) {
@@ -233,6 +229,7 @@ public final class TransactionCapture {
         row -> {
           CaptureEvent event = CaptureEvent.read(row);
           if (event.kind() != CaptureEvent.FLUSH_REQUEST) {
+            hasExtractedEvents = true;
             if (!rows.tryAddExtracted(event)) {
               changes.addEvent(event, memory);
             }

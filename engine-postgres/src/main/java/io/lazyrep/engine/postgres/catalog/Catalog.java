@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,8 @@ public final class Catalog {
 
   /** Built for the first analysis, so that a series of schema changes does not pay for it. */
   private volatile @Nullable TableLinks links;
+
+  private volatile @Nullable Map<String, String> rootsByMemberName;
 
   Catalog(
       Long2ObjectOpenHashMap<CatalogRows> relations,
@@ -90,11 +93,20 @@ public final class Catalog {
 
   /** Returns the root name of the tree that has the table {@code name}, or else {@code name}. */
   public String getRootName(String name) {
-    return treeRootNames.entrySet().stream()
-        .filter(member -> String.valueOf(findName(member.getKey())).equals(name))
-        .map(Map.Entry::getValue)
-        .findAny()
-        .orElse(name);
+    Map<String, String> roots = rootsByMemberName;
+    if (roots == null) {
+      roots = new HashMap<>();
+      for (Map.Entry<Long, String> member : treeRootNames.entrySet()) {
+        roots.put(String.valueOf(findName(member.getKey())), member.getValue());
+      }
+      rootsByMemberName = roots;
+    }
+    return roots.getOrDefault(name, name);
+  }
+
+  /** Whether the relation {@code oid} has a parent or a child. */
+  public boolean isTreeMember(long oid) {
+    return treeRootNames.containsKey(oid);
   }
 
   /** Describes those of the tables {@code names} that have a parent or a child. */

@@ -43,6 +43,19 @@ public record HeldLocks(
                     catalog.get()));
   }
 
+  /**
+   * Lists the tables that no other transaction can have written or referenced under {@code locks}.
+   *
+   * @param allowsReferences whether a lock that admits foreign key checks suffices
+   */
+  public static TableSet listProtectedTables(
+      List<RelationLock> locks, Catalog catalog, boolean allowsReferences) {
+    String blockedMode = allowsReferences ? "RowExclusiveLock" : "RowShareLock";
+    // The lock of one member does not cover its tree.
+    return listTables(
+        locks, catalog, lock -> lock.blocksMode(blockedMode) && !catalog.isTreeMember(lock.oid()));
+  }
+
   /** Omits the relations that {@code catalog} lacks, which no other transaction can use. */
   public static HeldLocks of(List<RelationLock> locks, Catalog catalog) {
     return new HeldLocks(

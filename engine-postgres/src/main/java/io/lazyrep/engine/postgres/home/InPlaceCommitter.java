@@ -36,7 +36,6 @@ public final class InPlaceCommitter {
   private final Counter commitCounter;
   private final Counter rollbackCounter;
   private final LockConflicts lockConflicts;
-  private final ReadLockHistory readLockHistory = new ReadLockHistory();
   private final LockHistory history = new LockHistory();
   private final Long2ObjectOpenHashMap<PendingCommit> commitsByTag = new Long2ObjectOpenHashMap<>();
   private long nextTag = new SecureRandom().nextLong();
@@ -55,10 +54,6 @@ public final class InPlaceCommitter {
 
   public LockConflicts getLockConflicts() {
     return lockConflicts;
-  }
-
-  public ReadLockHistory getReadLockHistory() {
-    return readLockHistory;
   }
 
   /**
@@ -149,7 +144,7 @@ public final class InPlaceCommitter {
   public CompletableFuture<Void> apply(
       List<CommittedWriteset> batch,
       Function<List<CommittedWriteset>, CompletableFuture<Void>> applyRows) {
-    batch.forEach(readLockHistory::recordWriteset);
+
     if (commitsByTag.isEmpty()) {
 
       return applyRows.apply(batch);

@@ -13,11 +13,16 @@ import java.util.function.ToLongFunction;
 /**
  * Adapts writesets to the lease. The certifier checks nothing of a table whose conflicts native
  * locks have decided. But a schema change can invalidate the writers of a table that it has not
- * locked, as by renaming its schema. So it takes the table's <em>invalidation name</em>, which each
- * writer at READ COMMITTED references.
+ * locked, as by renaming its schema. So it takes the table's <em>invalidation names</em>, one of
+ * which each writer at READ COMMITTED references.
  */
 public final class LeasedWritesets {
+  /** Each schema change of the table takes it. It is for writers that give up their locks early. */
   private static final String INVALIDATION_PREFIX = "lazyrep_internal.invalidation of ";
+
+  /** Only a schema change that has not waited for the table's writers takes it. */
+  private static final String UNLOCKED_PREFIX = "lazyrep_internal.unlocked invalidation of ";
+
   private static final long[] NO_KEYS = {};
 
   /** The version of an access whose keys are recorded without a check. */
@@ -30,38 +35,49 @@ public final class LeasedWritesets {
     return writeset.changes().length > 0 || !writeset.notifications().isEmpty();
   }
 
-  /** Makes a schema change abort the older writers of the tables that it takes exclusively. */
-  public static Writeset addInvalidations(Writeset writeset) {
+  /**
+   * Makes a schema change abort the older writers of the tables that it takes exclusively.
+   *
+   * @param protectedTables those whose users its native locks have excluded
+   */
+  public static Writeset addInvalidations(Writeset writeset, TableSet protectedTables) {
     if (!writeset.changesSchema()) {
       return writeset;
     }
     List<TableAccess> accesses = new ArrayList<>(writeset.tables());
     for (TableAccess access : writeset.tables()) {
       if (access.mode() == TableAccess.Mode.EXCLUSIVE) {
-        accesses.add(
-            new TableAccess(
-                INVALIDATION_PREFIX + access.table(),
-                TableAccess.Mode.EXCLUSIVE,
-                UNCHECKED,
-                NO_KEYS,
-                NO_KEYS));
+        accesses.add(createInvalidation(INVALIDATION_PREFIX + access.table()));
+        if (!protectedTables.contains(access.table())) {
+          accesses.add(createInvalidation(UNLOCKED_PREFIX + access.table()));
+        }
       }
     }
     return writeset.withTables(accesses);
   }
 
+  private static TableAccess createInvalidation(String name) {
+    return new TableAccess(name, TableAccess.Mode.EXCLUSIVE, UNCHECKED, NO_KEYS, NO_KEYS);
+  }
+
   /**
    * Makes {@code writeset} conflict with the schema changes of {@code lockedTables}.
    *
+   * @param keepsLocks whether the transaction commits in place
    * @param firstUseVersions the version before the transaction's first use of each table
    */
   public static Writeset addDefinitionChecks(
-      Writeset writeset, TableSet lockedTables, ToLongFunction<String> firstUseVersions) {
+      Writeset writeset,
+      TableSet lockedTables,
+      boolean keepsLocks,
+      ToLongFunction<String> firstUseVersions) {
     TableSet groupTables = listGroupTables(writeset);
     List<TableAccess> accesses = new ArrayList<>();
     for (TableAccess access : writeset.tables()) {
       String table = access.table();
-      if (!lockedTables.contains(table) || access.mode() == TableAccess.Mode.EXCLUSIVE) {
+      if (!lockedTables.contains(table)
+          || (access.mode() == TableAccess.Mode.EXCLUSIVE
+              && (writeset.changesSchema() || groupTables.contains(table)))) {
         accesses.add(access);
       } else if (groupTables.contains(table)) {
         // Only under the table's own name does the group exempt it from the index's commit.
@@ -70,7 +86,9 @@ public final class LeasedWritesets {
       } else {
         accesses.add(access);
         accesses.add(
-            createReference(INVALIDATION_PREFIX + table, firstUseVersions.applyAsLong(table)));
+            createReference(
+                (keepsLocks ? UNLOCKED_PREFIX : INVALIDATION_PREFIX) + table,
+                firstUseVersions.applyAsLong(table)));
       }
     }
     return writeset.withTables(accesses);

@@ -37,6 +37,11 @@ public interface Borrower {
     return true;
   }
 
+  /** Returns true if it releases the locks of its current run soon, without an abort. */
+  default boolean tryUndoRun() {
+    return false;
+  }
+
   /** Whether its session held an advisory lock when it started. */
   default boolean hasAdvisoryLocks() {
     return false;

@@ -186,7 +186,9 @@ public final class BlockerResolver {
     if (backend == null || backend.ownerChangeNanos - pollNanos > 0) {
       return;
     }
-    abortHolder(backend, pollNanos, ExecutionErrors.BLOCKED_APPLIER);
+    if (backend.borrower == null || !backend.borrower.tryUndoRun()) {
+      abortHolder(backend, pollNanos, ExecutionErrors.BLOCKED_APPLIER);
+    }
   }
 
   private void abortHolder(PooledBackend backend, long pollNanos, SqlError error) {

@@ -26,7 +26,15 @@ final class FirstUseVersions {
     return Math.min(allTablesVersion, versionsByTable.getOrDefault(table, UNUSED));
   }
 
-  boolean isEmpty() {
-    return allTablesVersion == UNUSED && versionsByTable.isEmpty();
+  FirstUseVersions copy() {
+    FirstUseVersions copy = new FirstUseVersions();
+    copy.versionsByTable.putAll(versionsByTable);
+    copy.allTablesVersion = allTablesVersion;
+    return copy;
+  }
+
+  /** Returns {@link #UNUSED} if no statement can have used any table. */
+  long getMinVersion() {
+    return versionsByTable.values().stream().reduce(allTablesVersion, Math::min);
   }
 }

@@ -1,6 +1,5 @@
 package io.lazyrep.engine.postgres.transaction;
 
-import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.writeset.ReadLocks;
@@ -14,10 +13,8 @@ import io.lazyrep.engine.postgres.capture.CallEffects;
 import io.lazyrep.engine.postgres.capture.CapturedChanges;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
-import io.lazyrep.engine.postgres.connection.ExecutionErrors;
 import io.lazyrep.engine.postgres.home.HeldLocks;
 import io.lazyrep.engine.postgres.home.LeasedWritesets;
-import io.lazyrep.engine.postgres.home.ReadLockHistory;
 import io.lazyrep.replica.engine.HomeContext;
 import io.lazyrep.sql.StatementKind;
 import java.util.ArrayList;
@@ -67,7 +64,7 @@ final class FootprintTracker implements StatementTracker {
   private boolean mayRunReleaseLocks;
   private boolean hasOpaqueStatement;
   private boolean mayHaveOpenedCursor;
-  private boolean hasLockedDetachedTables;
+  private boolean hasClientSavepoint;
 
   /** The locks at the end of the transaction, if it has a statement with unknown tables. */
   private HeldLocks finalLocks = HeldLocks.NONE;
@@ -133,8 +130,8 @@ final class FootprintTracker implements StatementTracker {
       return;
     } else if (profile.kind() == StatementKind.ROLLBACK_TO) {
       mayRunReleaseLocks = true;
-      hasLockedDetachedTables = false;
     }
+    hasClientSavepoint |= profile.kind() == StatementKind.SAVEPOINT;
     List<String> tables = facts.analysis().tables();
     runTables = runTables.union(tables == null ? TableSet.ALL : TableSet.copyOf(tables));
     if (facts.isPlainRead()) {
@@ -157,19 +154,6 @@ final class FootprintTracker implements StatementTracker {
     mayHaveOpenedCursor |=
         profile.effects().mayOpenCursor()
             || (canRunCode && (start.isPinned() || routines.mayOpenCursor()));
-  }
-
-  /** A holder of an exclusive lock then either precedes this call, or waits for the commit. */
-  @Override
-  public void lockDetachedTables(TransactionCapture capture) {
-    if (!hasLockedDetachedTables) {
-      hasLockedDetachedTables = true;
-      for (String table : start.readVersions().keySet()) {
-        services.getDatabase().getCatalog().listTreeMembers(table).stream()
-            .filter(member -> member.toString().equals(table))
-            .forEach(member -> capture.enqueueReadLock(connection, member));
-      }
-    }
   }
 
   @Override
@@ -196,6 +180,25 @@ final class FootprintTracker implements StatementTracker {
   @Override
   public void removePortal(String portal) {
     openPortals.remove(portal);
+  }
+
+  /** Must precede a run. Returns the task that follows its rollback. */
+  Runnable createRunUndo() {
+    FirstUseVersions earlierVersions = useVersions.copy();
+    return () -> {
+      useVersions = earlierVersions;
+      firstVersion = earlierVersions.getMinVersion();
+      openPortals.removeAll(runPortals);
+    };
+  }
+
+  boolean hasClientSavepoint() {
+    return hasClientSavepoint;
+  }
+
+  /** Whether a statement can have left a cursor open, whose position no rollback restores. */
+  boolean mayHaveOpenedCursor() {
+    return mayHaveOpenedCursor;
   }
 
   /** Must follow the deferred triggers of the last run. */
@@ -228,29 +231,32 @@ final class FootprintTracker implements StatementTracker {
   @Override
   public CompletableFuture<@Nullable Writeset> buildWriteset(
       CapturedChanges changes, long snapshotVersion) {
+    changes.skipKeyComparison();
     return changes.buildWriteset(
         Math.min(firstVersion, services.getAppliedVersion()),
         writeset ->
             changes.isLarge() || LeasedWritesets.hasEffect(writeset)
-                ? completeAccesses(writeset)
+                ? completeAccesses(writeset, changes.keepsLocks())
                 : writeset);
   }
 
-  private Writeset completeAccesses(Writeset writeset) {
+  private Writeset completeAccesses(Writeset writeset, boolean keepsLocks) {
     long appliedVersion = services.getAppliedVersion();
+    TableSet nativeTables = listNativeTables();
+
     List<TableAccess> accesses = new ArrayList<>();
     for (TableAccess access : writeset.tables()) {
       // Each lock function has returned only after the previous holders were applied.
+      boolean isAdvisoryLock = access.table().equals(CallEffects.ADVISORY_LOCK_TABLE);
+      boolean isOrdered = keepsLocks && isNativeReadLock(access, nativeTables);
       accesses.add(
-          access.table().equals(CallEffects.ADVISORY_LOCK_TABLE)
-              ? access.withStableSinceVersion(appliedVersion)
-              : access);
+          isAdvisoryLock || isOrdered ? access.withStableSinceVersion(appliedVersion) : access);
     }
-    checkDetachedReads(appliedVersion);
     Writeset checked =
         LeasedWritesets.addDefinitionChecks(
             writeset.withTables(accesses),
-            listNativeTables(),
+            nativeTables,
+            keepsLocks,
             table -> Math.min(useVersions.getVersion(table), appliedVersion));
     return effects.get().hasUnreportedLocks()
         ? LeasedWritesets.addLockMarkers(
@@ -261,17 +267,23 @@ final class FootprintTracker implements StatementTracker {
         : checked;
   }
 
-  /** Throws if a table was locked exclusively after a read that preceded this attempt. */
-  private void checkDetachedReads(long appliedVersion) {
-    ReadLockHistory history = services.getInPlaceCommitter().getReadLockHistory();
-    start
-        .readVersions()
-        .forEach(
-            (table, version) -> {
-              if (history.getHolderVersion(table, appliedVersion) > version) {
-                throw new SqlErrorException(ExecutionErrors.createRowConflict(table));
-              }
-            });
+  /**
+   * Whether {@code access} only stands for a weak lock of a table or a partition that the backend
+   * holds. DDL, {@code TRUNCATE} and {@code LOCK TABLE} run at home, and so have preceded that
+   * lock.
+   */
+  private boolean isNativeReadLock(TableAccess access, TableSet nativeTables) {
+    if (access.mode() != TableAccess.Mode.REFERENCE
+        || access.sharedKeys().length > 0
+        || nativeTables.contains(access.table())) {
+      return false;
+    }
+    String rootName = services.getDatabase().getCatalog().getRootName(findTable(access));
+    return nativeTables.contains(rootName) || finalLocks.accessed().contains(rootName);
+  }
+
+  private static String findTable(TableAccess access) {
+    return Objects.requireNonNullElse(ReadLocks.findTable(access.table()), access.table());
   }
 
   /** Lists the leased tables in which it holds a native lock for all that it has done. */
@@ -288,8 +300,7 @@ final class FootprintTracker implements StatementTracker {
     Set<String> names = new HashSet<>();
     Set<String> certifiedNames = new HashSet<>(LeasedWritesets.listGroupTables(writeset).names());
     for (TableAccess access : writeset.tables()) {
-      String table =
-          Objects.requireNonNullElse(ReadLocks.findTable(access.table()), access.table());
+      String table = findTable(access);
       if (!nativeTables.contains(table)) {
         continue;
       }

@@ -5,8 +5,12 @@ import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.lease.TableSet;
+import io.lazyrep.core.writeset.Definitions;
 import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.analysis.ProfileCache;
 import io.lazyrep.engine.postgres.capture.CapturedChanges;
+import io.lazyrep.engine.postgres.capture.TransactionCapture;
+import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ExecutionErrors;
 import io.lazyrep.engine.postgres.home.HeldLocks;
@@ -15,8 +19,13 @@ import io.lazyrep.engine.postgres.home.LeasedWritesets;
 import io.lazyrep.engine.postgres.home.PendingCommit;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.replica.engine.HomeContext;
+import io.lazyrep.sql.StatementKind;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +49,12 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
     RELEASED
   }
 
+  /** Above 64 subtransactions in one backend, every snapshot of the server needs pg_subtrans. */
+  private static final int MAX_OPTIONAL_SAVEPOINTS = 16;
+
+  /** A statement that ignores its cancellation for this long loses its transaction. */
+  private static final Duration UNDO_TIMEOUT = Duration.ofSeconds(1);
+
   private final PostgresTransaction transaction;
   private final TransactionServices services;
   private final TransactionStart start;
@@ -55,6 +70,17 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
 
   /** Whether {@link #withholdResult} has read the locks after the current run. */
   private boolean hasVerifiedLocks;
+
+  /** Present if the current run has a {@link RunSavepoint}. It follows the rollback to that. */
+  private @Nullable Runnable runUndo;
+
+  /** The time at which it began to undo the current run. */
+  private OptionalLong undoStartNanos = OptionalLong.empty();
+
+  private int savepointCount;
+
+  /** Present once it gives up its locks before its submission. */
+  private @Nullable TableClosure closure;
 
   /** A read-only transaction cannot store its position, and so cannot commit in place. */
   private boolean isReadOnly;
@@ -106,8 +132,104 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
   }
 
   @Override
-  public void beginRun() {
+  public @Nullable CompletableFuture<Void> beginRun() {
     hasVerifiedLocks = false;
+    runUndo = null;
+    undoStartNanos = OptionalLong.empty();
+    return Arrays.stream(transaction.getRun().entries()).anyMatch(LeasedLocks::mayChangeSchema)
+        ? services.getLeaseUsers().addSchemaChanger(this)
+        : null;
+  }
+
+  private static boolean mayChangeSchema(ProfileCache.@Nullable Entry entry) {
+    return entry != null
+        && (entry.profile.kind() == StatementKind.DDL
+            || (entry.profile.kind() == StatementKind.PROCEDURAL
+                && entry.profile.effects().affectsParsing()));
+  }
+
+  /** The dispatcher can repeat a first run as a new attempt. */
+  @Override
+  public boolean needsSavepoint() {
+    if (tracker == null
+        || !transaction.getReporter().hasCompletedRun()
+        || getConnection().getTransactionStatus() != 'T'
+        || transaction.isCopying()
+        || tracker.mayHaveOpenedCursor()
+        || !RunSavepoint.canUndo(transaction.getRun())
+        || (transaction.getRun().operations().isEmpty()
+            && !transaction.getWriter().getEffects().needsExtraction())
+        || !services.getLeaseUsers().grantSavepoint(this, acceptsOptionalSavepoint(tracker))) {
+      return false;
+    }
+    savepointCount++;
+    runUndo = tracker.createRunUndo();
+    return true;
+  }
+
+  /** A row lock of a released savepoint blocks its waiter beyond the client's ROLLBACK TO. */
+  private boolean acceptsOptionalSavepoint(FootprintTracker footprint) {
+    return savepointCount < MAX_OPTIONAL_SAVEPOINTS && !footprint.hasClientSavepoint();
+  }
+
+  /** Whether a closure would now cost it the locks of its earlier runs. */
+  boolean runsWithoutSavepoint() {
+    return tracker != null
+        && runUndo == null
+        && transaction.getState() == TransactionState.RUNNING
+        && transaction.getReporter().hasCompletedRun();
+  }
+
+  /** Ends the lock wait of the current run, which is then undone. */
+  void interruptRun() {
+    if (!canUndoRun()) {
+      transaction.abortWith(ExecutionErrors.BLOCKED_APPLIER);
+    } else if (undoStartNanos.isEmpty()) {
+      undoStartNanos = OptionalLong.of(services.getScheduler().getNanoTime());
+      transaction.getBackend().startCancelling();
+    }
+  }
+
+  @Override
+  public boolean tryUndoRun() {
+    if (transaction.getState() == TransactionState.RUNNING
+        && getRunTables().overlaps(closedTables)
+        && canUndoRun()) {
+      interruptRun();
+    }
+    return undoStartNanos.isPresent()
+        && services.getScheduler().getNanoTime() - undoStartNanos.getAsLong()
+            < UNDO_TIMEOUT.toNanos();
+  }
+
+  private boolean canUndoRun() {
+    if (runUndo == null || transaction.isCancelRequested()) {
+      return false;
+    }
+    TransactionCapture capture = transaction.getWriter().getEffects().getCapture();
+    return transaction.getReporter().isRunRepeatable()
+        && (capture == null || !capture.hasExtractedEvents());
+  }
+
+  /** Discards a run that has ended, and may have used a closed table. */
+  private void undoRun() {
+    RunSavepoint savepoint = transaction.getExecutor().getSavepoint();
+    if (savepoint == null || !savepoint.isDefined() || !canUndoRun()) {
+      transaction.abortWith(
+          transaction.isCancelRequested()
+              ? ExecutionErrors.CANCELED
+              : ExecutionErrors.BLOCKED_APPLIER);
+      return;
+    }
+    undoStartNanos = OptionalLong.of(services.getScheduler().getNanoTime());
+    transaction.continueAfter(
+        savepoint.rollBack(),
+        rolledBack -> {
+          Objects.requireNonNull(runUndo).run();
+          undoStartNanos = OptionalLong.empty();
+          closedTables = TableSet.NONE;
+          transaction.completeUndoneRun();
+        });
   }
 
   @Override
@@ -123,17 +245,19 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
     }
   }
 
-  /** Whether it is at READ COMMITTED, and has a request in progress that can use {@code tables}. */
+  boolean isReadCommitted() {
+    return start.isReadCommitted();
+  }
+
+  /** Whether it has a request in progress that can use {@code tables}. */
   boolean mayRunOn(TableSet tables) {
     TransactionState state = transaction.getState();
-    if (!start.isReadCommitted() || tables.isEmpty()) {
-      return false;
-    }
-    return state == TransactionState.ACQUIRING
-        || ((state == TransactionState.RUNNING
-                || transaction.isSuspended()
-                || transaction.isCopying())
-            && (transaction.getWriter().isPaused() || getRunTables().overlaps(tables)));
+    return !tables.isEmpty()
+        && (state == TransactionState.ACQUIRING
+            || ((state == TransactionState.RUNNING
+                    || transaction.isSuspended()
+                    || transaction.isCopying())
+                && (transaction.getWriter().isPaused() || getRunTables().overlaps(tables))));
   }
 
   boolean mayHaveLockingCursor() {
@@ -149,39 +273,78 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
   }
 
   private TableSet getRunTables() {
-    return tracker == null ? TableSet.NONE : tracker.getRunTables();
+    return tracker == null ? TableSet.ALL : tracker.getRunTables();
   }
 
   @Override
   public boolean acceptsOutput() {
-    if (getRunTables().overlaps(closedTables)) {
-      transaction.abortWith(ExecutionErrors.BLOCKED_APPLIER);
+    if (tracker != null && tracker.getRunTables().overlaps(closedTables)) {
+      interruptRun();
     }
-    return !transaction.hasEnded();
+    return !transaction.hasEnded() && undoStartNanos.isEmpty();
   }
 
   @Override
   public boolean withholdResult(Runnable recheck) {
-    if (tracker == null || hasVerifiedLocks) {
+    if (undoStartNanos.isPresent()) {
+      undoRun();
+      return true;
+    } else if (!hasVerifiedLocks
+        && (tracker == null ? checkSnapshotRun(recheck) : checkRun(tracker, recheck))) {
+      return true;
+    }
+    hasVerifiedLocks = true;
+    closedTables = TableSet.NONE;
+    RunSavepoint savepoint = transaction.getExecutor().getSavepoint();
+    if (savepoint == null || !savepoint.isDefined()) {
       return false;
     }
-    TableSet runTables = tracker.getRunTables();
+    transaction.continueAfter(
+        transaction.getExecutor().getError() == null
+            ? savepoint.release()
+            : savepoint.propagateError(),
+        ended -> recheck.run());
+    return true;
+  }
+
+  /**
+   * The closing transaction is not certified against this one, so this one must not commit first.
+   * Returns whether the result is withheld.
+   */
+  private boolean checkSnapshotRun(Runnable recheck) {
+    if (closedTables.isEmpty() || getConnection().getTransactionStatus() == 'I') {
+      return false;
+    }
+    // A query in its backend could take the snapshot.
+    transaction.continueAfter(
+        services.getPool().readRelationLocks(transaction.getBackend()),
+        locks -> {
+          Catalog catalog = services.getDatabase().getCatalog();
+          if (HeldLocks.of(locks, catalog).modified().overlaps(closedTables)) {
+            undoRun();
+          } else {
+            hasVerifiedLocks = true;
+            recheck.run();
+          }
+        });
+    return true;
+  }
+
+  /** Returns whether the result of a run at READ COMMITTED is withheld. */
+  private boolean checkRun(FootprintTracker footprint, Runnable recheck) {
+    TableSet runTables = footprint.getRunTables();
     boolean mayUseClosedTable = runTables.overlaps(closedTables);
     boolean hasLockList =
         runTables.isAll()
             && transaction.getExecutor().getError() == null
             && getConnection().getTransactionStatus() == 'T';
-    if (mayUseClosedTable && (!hasLockList || tracker.mayRunReleaseLocks())) {
-      transaction.abortWith(
-          transaction.isCancelRequested()
-              ? ExecutionErrors.CANCELED
-              : ExecutionErrors.BLOCKED_APPLIER);
+    if (mayUseClosedTable && (!hasLockList || footprint.mayRunReleaseLocks())) {
+      undoRun();
       return true;
     } else if (!hasLockList || (!mayUseClosedTable && home.getLeasedTables().isAll())) {
-      closedTables = TableSet.NONE;
       return false;
     }
-    transaction.continueAfter(readLocks(tracker), locks -> verifyLocks(locks, recheck));
+    transaction.continueAfter(readLocks(footprint), locks -> verifyLocks(locks, recheck));
     return true;
   }
 
@@ -196,12 +359,11 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
 
   private void verifyLocks(HeldLocks locks, Runnable recheck) {
     if (locks.accessed().overlaps(closedTables)) {
-      transaction.abortWith(ExecutionErrors.BLOCKED_APPLIER);
+      undoRun();
     } else if (!home.getLeasedTables().containsAll(locks.modified())) {
       transaction.refuseLease();
     } else {
       hasVerifiedLocks = true;
-      closedTables = TableSet.NONE;
       recheck.run();
     }
   }
@@ -217,10 +379,20 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
     // At READ COMMITTED, locks that have guarded no write leave nothing to certify.
     if (writeset != null && (!start.isReadCommitted() || LeasedWritesets.hasEffect(writeset))) {
       lockedTables = findLockedTables(writeset);
-      return CompletableFuture.completedFuture(LeasedWritesets.addInvalidations(writeset));
+      return CompletableFuture.completedFuture(
+          LeasedWritesets.addInvalidations(writeset, listProtectedTables(writeset)));
     }
     // No submission will tell the client that it has lost its locks.
     return confirmLocks().<@Nullable Writeset>thenApply(confirmed -> null);
+  }
+
+  /** A confined schema change renames no table without locking it. */
+  private TableSet listProtectedTables(Writeset writeset) {
+    return closure == null || !writeset.changesSchema()
+        ? TableSet.NONE
+        : closure
+            .listProtectedTables(Definitions.isConfined(writeset.tables()))
+            .filter(home.getLeasedTables()::contains);
   }
 
   private TableSet findLockedTables(Writeset writeset) {
@@ -261,14 +433,15 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
 
   @Override
   public void releaseLocksEarly(Runnable rollback) {
-    new TableClosure(
+    closure =
+        new TableClosure(
             transaction,
             services,
             () -> {
               advancePhase(Phase.RELEASED);
               rollback.run();
-            })
-        .closeTables(home);
+            });
+    closure.closeTables(home);
   }
 
   @Override

@@ -20,8 +20,20 @@ interface LockProtocol {
   /** Creates the tracker of a transaction at READ COMMITTED. */
   StatementTracker createTracker(PooledBackend backend);
 
-  /** The agent has passed a run, which may still wait for its start. */
-  default void beginRun() {}
+  /** The agent has passed a run. Returns a future of the time at which it may start, or null. */
+  default @Nullable CompletableFuture<Void> beginRun() {
+    return null;
+  }
+
+  /** Whether the run that is about to be sent gets a {@link RunSavepoint}. */
+  default boolean needsSavepoint() {
+    return false;
+  }
+
+  /** See {@code Borrower.tryUndoRun}. */
+  default boolean tryUndoRun() {
+    return false;
+  }
 
   /** Follows the statements that end the last run, unless they roll back. */
   default void endFinish() {}

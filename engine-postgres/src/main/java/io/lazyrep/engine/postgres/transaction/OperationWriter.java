@@ -288,10 +288,6 @@ public final class OperationWriter {
     tracker.addStatement(profile, facts, reach);
     if (!facts.isPlainRead()) {
       effects.addStatement(profile, findExecutedText(profile), facts, clause);
-      // Two transactions that both raise the mode of their lock would deadlock.
-      if (profile.canRunCode() && (reach == null || !reach.lockUse().locksTable())) {
-        tracker.lockDetachedTables(Objects.requireNonNull(effects.getCapture()));
-      }
     }
     if (reach != null) {
       effects.getLockTimeoutUse().addStatement(profile, reach.lockUse());
@@ -537,6 +533,18 @@ public final class OperationWriter {
     connection.writeClose('P', portal, handler);
     connection.writeBind(
         portal, connection.prepare("", "", List.of(), handler), NO_ARGUMENTS, handler);
+  }
+
+  /** Must directly precede the {@code SAVEPOINT} of a {@link RunSavepoint}. */
+  void beforeHiddenSavepoint() {
+    effects.getTrace().stop();
+    savepoints.writeNextNumber(createHiddenHandler(0));
+  }
+
+  /** Must directly follow the {@code ROLLBACK TO} of a {@link RunSavepoint}. */
+  void afterHiddenRollback(Operation.Query rollback) {
+    effects.getTrace().beforeStatement(StatementProfile.of(rollback.statement()), rollback, null);
+    afterRollbackToSavepoint(0);
   }
 
   private void afterRollbackToSavepoint(int index) {

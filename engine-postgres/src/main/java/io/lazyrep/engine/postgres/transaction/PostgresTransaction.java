@@ -108,9 +108,14 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
       previewer.recordContinuation();
     }
     run = new Run(operations, entries, finish);
-    protocol.beginRun();
+    if (!delayRun(protocol.beginRun(), this::awaitRollbacks)) {
+      awaitRollbacks();
+    }
+  }
+
+  private void awaitRollbacks() {
     CompletableFuture<Void> rollbacks =
-        isAtHome() && !operations.isEmpty() && !isCopying()
+        isAtHome() && !run.operations().isEmpty() && !isCopying()
             ? services.getPool().getLockReleases().findPendingRollbacks()
             : null;
     if (!delayRun(rollbacks, this::startRun)) {
@@ -192,7 +197,10 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
 
   /** Whether this is the first run, and its client would not notice a repetition. */
   boolean canRepeatRun() {
-    return reporter.isFirstRunRepeatable() && !isCancelRequested && !start.isPinned();
+    return !reporter.hasCompletedRun()
+        && reporter.isRunRepeatable()
+        && !isCancelRequested
+        && !start.isPinned();
   }
 
   @Override
@@ -227,6 +235,7 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
     boolean finishes = run.finishes();
     run = new Run(List.of(), Run.NONE.entries(), finishes);
     if (!finishes) {
+      isCancelRequested = false;
       changeState(TransactionState.IDLE);
     } else if (protocol.awaitsCommit(outcome)
         || (outcome instanceof Outcome.Finished finished && finished.awaitsVerdict())) {
@@ -235,6 +244,18 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
       end();
     }
     reporter.reportCompletion(output, completion);
+  }
+
+  /** Reports a run that a {@link RunSavepoint} has undone, so that the dispatcher repeats it. */
+  void completeUndoneRun() {
+    run = new Run(run.operations(), run.entries(), false);
+    getExecutor().discardRun();
+    completeRun(new Outcome.LeaseRefused(Outcome.LeaseRefused.Reason.OUTDATED_ANALYSIS));
+  }
+
+  @Override
+  public boolean tryUndoRun() {
+    return protocol.tryUndoRun();
   }
 
   @Override

@@ -46,6 +46,9 @@ final class RunExecutor implements ReplyCollector.Listener {
   /** Present from the end of the last run's statements. */
   private @Nullable TransactionFinisher finisher;
 
+  /** That of the current run, if it has one. */
+  private @Nullable RunSavepoint savepoint;
+
   /** Begins the transaction, without a flush. */
   RunExecutor(
       PostgresTransaction transaction,
@@ -116,6 +119,8 @@ final class RunExecutor implements ReplyCollector.Listener {
       }
       snapshotGuard.beginRun();
     }
+    savepoint =
+        transaction.getProtocol().needsSavepoint() ? new RunSavepoint(writer, connection) : null;
     writer.writeOperations(transaction.getRun().operations(), transaction.getRun().entries());
     sendRequests(wasCopying);
   }
@@ -244,6 +249,17 @@ final class RunExecutor implements ReplyCollector.Listener {
         Math.min(replies.getErrorIndex(), run.operations().size() - (run.finishes() ? 0 : 1));
     variables.undoFrom(index);
     return ExecutionErrors.createFailed(Math.max(0, index), error, start.isExplicit());
+  }
+
+  /** Forgets the results of a run that its savepoint has undone. */
+  void discardRun() {
+    replies.takeOutput();
+    variables.undoFrom(0);
+    finisher = null;
+  }
+
+  @Nullable RunSavepoint getSavepoint() {
+    return savepoint;
   }
 
   byte[] takeOutput() {

@@ -12,13 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes the results of one transaction to the agent, and knows what the agent has seen. */
 final class RunReporter {
-  private enum Progress {
-    /** A new transaction could repeat the first run unnoticed. */
-    REPEATABLE,
-    /** The first run has made a call that must not be repeated. */
-    IRREVERSIBLE,
-    RUN_COMPLETED
-  }
 
   /** Null once the agent expects no further call. */
   private @Nullable TransactionListener listener;
@@ -26,9 +19,12 @@ final class RunReporter {
   /** The outcome of every run after an abort. */
   private @Nullable Outcome abortOutcome;
 
-  private Progress progress = Progress.REPEATABLE;
+  private boolean hasCompletedRun;
   private boolean isCompletionPending;
   private boolean hasStreamedOutput;
+
+  /** Whether the current run has had an effect that no rollback undoes. */
+  private boolean isRunIrreversible;
 
   RunReporter(TransactionListener listener) {
     this.listener = listener;
@@ -37,6 +33,7 @@ final class RunReporter {
   /** The agent awaits a completion. Returns false after it has reported an earlier abort. */
   boolean beginRequest(long snapshotVersion) {
     isCompletionPending = true;
+    isRunIrreversible = false;
     if (abortOutcome != null) {
       reportAbort(abortOutcome, snapshotVersion);
     }
@@ -69,7 +66,7 @@ final class RunReporter {
   }
 
   void reportCompletion(byte[] messages, Completion completion) {
-    progress = Progress.RUN_COMPLETED;
+    hasCompletedRun = true;
     isCompletionPending = false;
     if (listener != null) {
       listener.onComplete(messages, completion);
@@ -78,16 +75,14 @@ final class RunReporter {
 
   void reportOutput(byte[] messages) {
     hasStreamedOutput = true;
+    isRunIrreversible = true;
     if (listener != null) {
       listener.onOutput(messages);
     }
   }
 
   void reportLockCall(LockCall call, Consumer<Boolean> resultCallback) {
-    if (progress == Progress.REPEATABLE
-        && !(call instanceof LockCall.Claim claim && !claim.isIrreversible())) {
-      progress = Progress.IRREVERSIBLE;
-    }
+    isRunIrreversible |= !(call instanceof LockCall.Claim claim && !claim.isIrreversible());
     if (listener != null) {
       listener.onLockCall(call, resultCallback);
     }
@@ -101,13 +96,14 @@ final class RunReporter {
     return listener != null;
   }
 
-  boolean isFirstRunRepeatable() {
-    return progress == Progress.REPEATABLE && !hasStreamedOutput;
+  /** Whether its client would not notice a repetition of the current run. */
+  boolean isRunRepeatable() {
+    return !isRunIrreversible;
   }
 
   /** Whether its client can rely on a lock. */
   boolean hasCompletedRun() {
-    return progress == Progress.RUN_COMPLETED;
+    return hasCompletedRun;
   }
 
   boolean hasStreamedOutput() {

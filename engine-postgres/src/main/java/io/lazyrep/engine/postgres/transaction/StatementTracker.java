@@ -6,7 +6,6 @@ import io.lazyrep.engine.postgres.analysis.CodeIndex;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.capture.CapturedChanges;
-import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +39,6 @@ interface StatementTracker {
   default TableSet listLeadingLocks(Writeset writeset) {
     return TableSet.NONE;
   }
-
-  /** Locks tables that the transaction has read before this attempt. */
-  default void lockDetachedTables(TransactionCapture capture) {}
 
   /** Must precede the Bind of each statement to {@code portal}. */
   default void addPortal(String portal, StatementProfile profile, StatementFacts facts) {}

@@ -1,9 +1,11 @@
 package io.lazyrep.engine.postgres.transaction;
 
 import io.lazyrep.core.lease.TableSet;
+import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.connection.ExecutionErrors;
 import io.lazyrep.engine.postgres.home.HeldLocks;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
+import io.lazyrep.engine.postgres.pool.RelationLock;
 import io.lazyrep.replica.engine.HomeContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,9 +18,10 @@ import java.util.concurrent.CompletableFuture;
  * agent admits no new request on its tables. This class deals with those admitted earlier:
  *
  * <ul>
- *   <li>A request that waits for one of its locks is aborted.
- *   <li>A request at READ COMMITTED that may use the tables gets a short time to end. After that it
- *       continues, and is aborted at its end unless its locks prove that it has not used them.
+ *   <li>A request that waits for one of its locks is undone. Without a {@link RunSavepoint}, its
+ *       transaction is aborted.
+ *   <li>A request at READ COMMITTED that may use the tables gets a short time to end. Each request
+ *       that still runs continues, and is undone at its end unless it has not used them.
  *   <li>A transaction with a locking cursor on the tables is aborted, because the applier can
  *       replace a row without a link from its old version.
  * </ul>
@@ -32,7 +35,9 @@ final class TableClosure {
   private final PooledBackend backend;
   private final Runnable continuation;
   private final long deadlineNanos;
+  private final Catalog catalog;
   private TableSet tables = TableSet.NONE;
+  private List<RelationLock> ownLocks = List.of();
 
   /** {@code continuation} must roll back. It does not run if the transaction ends before. */
   TableClosure(
@@ -41,26 +46,34 @@ final class TableClosure {
     this.services = services;
     this.continuation = continuation;
     backend = transaction.getBackend();
+    catalog = services.getDatabase().getCatalog();
     deadlineNanos = services.getScheduler().getNanoTime() + DRAIN_TIMEOUT.toNanos();
   }
 
   void closeTables(HomeContext home) {
     transaction.continueAfter(
-        readLocks(backend),
+        services.getPool().readRelationLocks(backend),
         locks -> {
-          tables = locks.modified();
+          ownLocks = locks;
+          tables = HeldLocks.of(locks, catalog).modified();
           home.closeTables(tables);
           drainRequests();
         });
+  }
+
+  /** See {@link HeldLocks#listProtectedTables}. */
+  TableSet listProtectedTables(boolean allowsReferences) {
+    return HeldLocks.listProtectedTables(ownLocks, catalog, allowsReferences);
   }
 
   private void drainRequests() {
     transaction.continueAfter(
         services.getPool().readBlockersByWaiter(),
         blockersByWaiter -> {
-          listOthers().forEach(other -> abortIfBlocked(other, blockersByWaiter));
+          listOthers().forEach(other -> interruptIfBlocked(other, blockersByWaiter));
           if (services.getScheduler().getNanoTime() - deadlineNanos < 0
-              && listOthers().stream().anyMatch(other -> other.mayRunOn(tables))) {
+              && listOthers().stream()
+                  .anyMatch(other -> other.isReadCommitted() && other.mayRunOn(tables))) {
             CompletableFuture<Void> delay = new CompletableFuture<>();
             services.getScheduler().schedule(POLL_INTERVAL, () -> delay.complete(null));
             transaction.continueAfter(delay, elapsed -> drainRequests());
@@ -70,13 +83,13 @@ final class TableClosure {
         });
   }
 
-  private void abortIfBlocked(LeasedLocks other, Map<Integer, List<Integer>> blockersByWaiter) {
+  private void interruptIfBlocked(LeasedLocks other, Map<Integer, List<Integer>> blockersByWaiter) {
     PostgresTransaction waiter = other.getTransaction();
     if (waiter.getState() == TransactionState.RUNNING
         && blockersByWaiter
             .getOrDefault(waiter.getBackend().connection.getProcessId(), List.of())
             .contains(backend.connection.getProcessId())) {
-      waiter.abortWith(ExecutionErrors.BLOCKED_APPLIER);
+      other.interruptRun();
     }
   }
 
@@ -114,8 +127,6 @@ final class TableClosure {
   }
 
   private List<LeasedLocks> listOthers() {
-    return services.getLeaseUsers().stream()
-        .filter(other -> other.getTransaction() != transaction)
-        .toList();
+    return services.getLeaseUsers().listOthers(transaction);
   }
 }

@@ -20,7 +20,6 @@ import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.engine.postgres.session.RoleDefaults;
 import io.lazyrep.engine.postgres.session.UserTypes;
 import io.lazyrep.replica.engine.EngineContext;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -60,7 +59,7 @@ public final class TransactionServices {
 
   private final DefinitionChanges definitionChanges = new DefinitionChanges();
   private final UserTypes userTypes = new UserTypes();
-  private final Set<LeasedLocks> leaseUsers = new LinkedHashSet<>();
+  private final LeaseUsers leaseUsers;
   private SchemaFacts schemaFacts;
   private RoleDefaults roleDefaults = RoleDefaults.NONE;
   private @Nullable ReloadMonitor reloadMonitor;
@@ -78,6 +77,7 @@ public final class TransactionServices {
     this.pool = pool;
     this.schemaFacts = schemaFacts;
     scheduler = context.reactor();
+    leaseUsers = new LeaseUsers(scheduler);
     agentCalls =
         new AgentCalls(context, new BackendSessions(pool, monitor), connector.getSocketDirectory());
     blockerResolver = new BlockerResolver(database, pool, monitor, scheduler, context.metrics());
@@ -192,8 +192,7 @@ public final class TransactionServices {
     return blockerResolver;
   }
 
-  /** The open transactions under the lease, which add and remove themselves. */
-  Set<LeasedLocks> getLeaseUsers() {
+  LeaseUsers getLeaseUsers() {
     return leaseUsers;
   }
 }

@@ -124,29 +124,25 @@ final class VersionTracker implements StatementTracker {
   @Override
   public CompletableFuture<@Nullable Writeset> buildWriteset(
       CapturedChanges changes, long snapshotVersion) {
-    long firstVersion =
-        start.isReadCommitted()
-            ? start.readVersions().values().stream().reduce(startVersion, Math::min)
-            : snapshotVersion;
     return changes.buildWriteset(
-        firstVersion,
+        start.isReadCommitted() ? startVersion : snapshotVersion,
         writeset ->
             changes.isLarge() || LeasedWritesets.hasEffect(writeset)
-                ? addDefinitionChecks(addReadLocks(writeset))
+                ? addDefinitionChecks(addReadLocks(writeset), changes.keepsLocks())
                 : writeset);
   }
 
-  private Writeset addDefinitionChecks(Writeset writeset) {
+  private Writeset addDefinitionChecks(Writeset writeset, boolean keepsLocks) {
     TableSet tables = listLeadingLocks(writeset);
     return tables.isEmpty()
         ? writeset
         : LeasedWritesets.addDefinitionChecks(
-            writeset, tables, table -> writeset.snapshotVersion());
+            writeset, tables, keepsLocks, table -> writeset.snapshotVersion());
   }
 
   private Writeset addReadLocks(Writeset writeset) {
     Set<String> tables = new HashSet<>(readTables);
-    tables.addAll(start.readVersions().keySet());
+
     // The holder of a read lock takes the table exclusively too, which conflicts with any access.
     writeset.tables().forEach(access -> tables.remove(access.table()));
     if (tables.isEmpty()) {

@@ -10,7 +10,7 @@ BEGIN
         SELECT to_regprocedure('lazyrep_internal.' || signature) FROM unnest(ARRAY[
             'complete_index_build(text)', 'extract_row_locks(bytea, text, pg_lsn[], boolean)',
             'is_locked_by(xid, xid[], xid)', 'scan_locked_rows(oid, xid[], xid)',
-            'list_unprotected_reads(boolean)', 'list_row_lock_relations(boolean)',
+            'lock_read_table(bytea, bytea)', 'list_unprotected_reads(boolean)', 'list_row_lock_relations(boolean)',
             'has_fallible_expressions(oid)', 'is_plain_creation(oid[])', 'is_server_error(text)',
             'may_interrupt_dml(text)', 'require_lossless_text(anyelement, text)',
             'run_as_owner(oid, text, anyelement, boolean)',

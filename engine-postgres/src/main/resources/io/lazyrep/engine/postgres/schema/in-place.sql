@@ -75,19 +75,6 @@ SELECT oid, 'pg_proc'::regclass, 0, 'i', proacl FROM pg_proc
 WHERE oid < 10000 AND proname ~ '^lazyrep_pg_(try_)?advisory_'
     AND oid NOT IN (SELECT objoid FROM pg_init_privs WHERE classoid = 'pg_proc'::regclass);
 
--- Takes the lock of a query that has run in another transaction, perhaps through a view. table_name is quoted, in UTF-8.
-CREATE OR REPLACE FUNCTION lazyrep_internal.lock_read_table(secret bytea, table_name bytea)
-RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    IF sha256(secret) IS DISTINCT FROM '@SECRET_HASH@' THEN
-        RAISE insufficient_privilege USING MESSAGE = 'only the agent can lock the table of an earlier query';
-    END IF;
-    EXECUTE format('LOCK TABLE %s IN ACCESS SHARE MODE', convert_from(table_name, 'UTF8'));
-EXCEPTION WHEN undefined_table OR invalid_schema_name OR wrong_object_type THEN
-    -- A concurrent schema change has removed the table.
-    NULL;
-END $$;
-
 -- The locks of this transaction outside the system catalogs.
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_own_locks()
 RETURNS TABLE (relation_id bigint, lock_mode text)

@@ -259,24 +259,80 @@ class LeaseTest extends SharedReplica {
     assertThat(access.stableSinceVersion() < replica.getVersion()).isEqualTo(expectsConflict);
   }
 
-  @Test
-  void schemaChangeTakesTheNameThatAWriterReferences() {
-    LeasedAttempt writer = begin(increment(1));
+  @ParameterizedTest
+  @CsvSource({
+    "ALTER SCHEMA public RENAME TO archive, SELECT 1, true",
+    "ALTER SCHEMA public RENAME TO archive, LOCK seats, true",
+    "ALTER TABLE seats ADD price int, SET TRANSACTION READ ONLY, true",
+    "ALTER TABLE seats ADD price int, SELECT 1, false"
+  })
+  void schemaChangeConflictsWithAWriterUnlessNativeLocksOrderThem(
+      String ddl, String lastStatement, boolean expectsConflict) {
+    LeasedAttempt writer = begin(increment(1), lastStatement);
     Writeset rows = writer.submit();
     writer.commit(rows);
-    LeasedAttempt migration = begin("ALTER TABLE seats ADD price int");
-    Writeset change = migration.submit();
+    Writeset change = begin(ddl).submit();
 
     List<String> checkedNames =
         rows.tables().stream()
             .map(TableAccess::table)
             .filter(name -> !writer.listLockedTables().contains(name))
             .toList();
-    assertThat(change.tables())
-        .anyMatch(
-            access ->
-                access.mode() == TableAccess.Mode.EXCLUSIVE
-                    && checkedNames.contains(access.table()));
+    assertThat(
+            change.tables().stream()
+                .anyMatch(
+                    access ->
+                        access.mode() == TableAccess.Mode.EXCLUSIVE
+                            && checkedNames.contains(access.table())))
+        .isEqualTo(expectsConflict);
+  }
+
+  @Test
+  void undoneWaiterKeepsOnlyItsEarlierWrites() {
+    LeasedAttempt holder = begin("ALTER TABLE seats ADD price int");
+    LeasedAttempt waiter = begin("INSERT INTO orders VALUES (1)");
+    waiter.send("INSERT INTO orders VALUES (2)", increment(1));
+    waitForLockWait(increment(1));
+
+    holder.commit(holder.submit());
+
+    assertThat(waiter.transaction.awaitResult().getOutcome())
+        .isEqualTo(new Outcome.LeaseRefused(Outcome.LeaseRefused.Reason.OUTDATED_ANALYSIS));
+    Writeset writeset = waiter.submit();
+    waiter.transaction.call(EngineTransaction::abort);
+    waiter.commit(writeset);
+    assertThat(session.query("TABLE orders")).containsExactly("1");
+    assertThat(session.query(LIST_VALUES)).containsExactly("0", "0");
+  }
+
+  @Test
+  void readOfAnUnleasedTableConflictsWithNoEarlierSchemaChange() {
+    LeasedAttempt writer = new LeasedAttempt(replica, true, TableSet.of("public.orders"));
+    transactions.add(writer);
+    writer.transaction.query("INSERT INTO orders VALUES (1)");
+    session.query("ALTER TABLE seats ADD price int");
+    writer.transaction.query("DO $$ BEGIN PERFORM FROM seats; END $$");
+
+    assertThat(writer.submit().tables())
+        .filteredOn(access -> access.table().startsWith(SEATS))
+        .extracting(TableAccess::stableSinceVersion)
+        .containsOnly(replica.getVersion());
+  }
+
+  /** It would commit ahead of the holder, whose keys are not certified. */
+  @ParameterizedTest
+  @CsvSource({"UPDATE seats SET value = 5, 40001", "INSERT INTO orders VALUES (1), ok"})
+  void writerAtSnapshotIsolationDoesNotPassAClosure(String write, String expectedSqlState) {
+    session.query("CREATE TABLE latch ()");
+    LeasedAttempt latchHolder = begin("LOCK TABLE latch");
+    LeasedAttempt holder = begin(increment(1), "SET TRANSACTION READ ONLY");
+    LeasedAttempt writer =
+        startWaiter(false, "DO $$ BEGIN PERFORM FROM latch; " + write + "; END $$");
+
+    holder.submit();
+    latchHolder.transaction.call(EngineTransaction::abort);
+
+    assertThat(writer.transaction.awaitResult().getSqlState()).isEqualTo(expectedSqlState);
   }
 
   @ParameterizedTest
@@ -337,6 +393,11 @@ class LeaseTest extends SharedReplica {
     LeasedAttempt waiter = new LeasedAttempt(replica, isReadCommitted, TableSet.ALL);
     transactions.add(waiter);
     waiter.send(statement);
+    waitForLockWait(statement);
+    return waiter;
+  }
+
+  private void waitForLockWait(String statement) {
     waitUntil(
         () ->
             queryNumber(
@@ -344,7 +405,6 @@ class LeaseTest extends SharedReplica {
                         + statement
                         + "'))")
                 == 1);
-    return waiter;
   }
 
   private void terminateSeatLockers() {
