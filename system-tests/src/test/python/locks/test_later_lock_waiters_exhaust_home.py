@@ -1,16 +1,14 @@
-"""Transactions that wait for one row after their first statement use all connections of the home replica.
+"""Transactions that wait for one row after their first statement must not use all connections of the home replica.
 
 Trigger: with postgres.max_connections = 20, 24 transactions insert a row and then wait for an idle lock holder.
-Expected: a transaction on another row commits.
-Actual: it gets 57P03.
-Cause: LockWaiterQueue can take the backend only from a waiter that has returned no result.
+Expected: a transaction on another row commits. Only waiters for the locked row get 57P03.
+Former cause: LockWaiterQueue took the backend only from a waiter that has returned no result.
 """
 
 import concurrent.futures
 
 import pytest
 
-from support.known_issues import known_issue
 from support.sql import execute, find_error
 from support.waiting import wait_for_result
 
@@ -25,7 +23,6 @@ def place_order(connection, show_id):
     return error[:5] if error else "success"
 
 
-@known_issue("the transaction on the other row: 57P03")
 @pytest.mark.cluster(replicas=1, dispatchers=1, settings={"postgres.max_connections": 20})
 def test_later_lock_waiters_exhaust_home(cluster):
     cluster.execute("CREATE TABLE shows (id int PRIMARY KEY); INSERT INTO shows VALUES (1), (2);"
@@ -42,3 +39,6 @@ def test_later_lock_waiters_exhaust_home(cluster):
         finally:
             holder.close()
     assert outcome == "success", f"the transaction on the other row: {outcome}"
+    outcomes = [future.result() for future in futures]
+    assert set(outcomes) == {"success", "57P03"}
+    assert cluster.retry_transaction("SELECT count(*) FROM orders WHERE show_id = 1") == [(outcomes.count("success"),)]

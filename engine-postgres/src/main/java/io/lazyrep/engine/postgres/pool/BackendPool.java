@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -451,6 +452,13 @@ public final class BackendPool {
         && now - leastRecentlyUsed.ownerChangeNanos > IDLE_TIMEOUT_NANOS) {
       retire(leastRecentlyUsed);
     }
+  }
+
+  /** Counts the waiters that have used most of their timeout. */
+  long countExpiringWaiters(long nowNanos) {
+    return Stream.concat(autocommitWaiters.stream(), interactiveWaiters.stream())
+        .filter(waiter -> nowNanos - waiter.arrivalNanos() > waitTimeout.toNanos() / 5 * 4)
+        .count();
   }
 
   /** Counts the waiters that their dispatchers have had time to send to another replica. */

@@ -1,7 +1,9 @@
 package io.lazyrep.engine.postgres.pool;
 
+import io.lazyrep.core.SqlError;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.engine.postgres.config.PostgresSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,13 +15,21 @@ import java.util.function.Predicate;
  * Keeps the waiters for locks from using all backends. Beyond half of the interactive capacity, the
  * newest ones that can start again are rolled back and wait here. They take turns in a further
  * quarter, which shows whether their locks are free, and the last quarter stays for new
- * transactions.
+ * transactions. A waiter in a later statement cannot start again, and is aborted only instead of a
+ * transaction that would get no backend.
  */
 public final class LockWaiterQueue {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
 
   /** The least time here while half of the capacity is in use. */
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final SqlError TOO_MANY_WAITERS =
+      new SqlError(
+          SqlError.CANNOT_CONNECT_NOW,
+          "the transaction was aborted because the waiters for locks use all connections",
+          null,
+          "Retry the transaction, or raise " + PostgresSettings.MAX_CONNECTIONS.key() + ".");
 
   private final BackendPool pool;
   private final ServerMonitor monitor;
@@ -95,11 +105,19 @@ public final class LockWaiterQueue {
     removeOldest(waiters, Borrower::hasAdvisoryLocks);
     // Each turn restarts the timer of the backend.
     removeOldest(waiters, Borrower::needsBackendForLockTimeout);
+    long expiringCount = pool.countExpiringWaiters(queryNanos);
+    List<Borrower> remainingWaiters = new ArrayList<>();
     for (Borrower waiter : waiters) {
       if (excessCount > 0 && waiter.trySuspend()) {
         excessCount--;
+        expiringCount--;
+      } else {
+        remainingWaiters.add(waiter);
       }
     }
+    remainingWaiters.stream()
+        .limit(Math.max(0, expiringCount))
+        .forEach(waiter -> waiter.abortWith(TOO_MANY_WAITERS));
   }
 
   /** Removes the last matches from {@code waiters}, up to a quarter of the capacity. */
