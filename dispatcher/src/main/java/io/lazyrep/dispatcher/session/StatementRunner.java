@@ -213,6 +213,8 @@ final class StatementRunner {
       control.rollBack(rollback.chains());
     } else if (command instanceof Command.SetModes modes) {
       control.setModes(modes);
+    } else if (command instanceof Command.ImportSnapshot snapshot) {
+      control.importSnapshot(snapshot);
     } else if (command instanceof Command.SetValue set) {
       setValue(statement, set);
     } else if (command instanceof Command.ResetAll) {

@@ -5,14 +5,17 @@ import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.dispatcher.lock.SessionLocks;
 import io.lazyrep.dispatcher.replay.Repeatability;
+import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.statement.BlockRule;
 import io.lazyrep.dispatcher.statement.Command;
 import io.lazyrep.dispatcher.statement.CommandParser;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.dispatcher.statement.TrackedSetting;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import io.lazyrep.pgwire.BackendMessages;
 import io.lazyrep.pgwire.WireFormat;
+import io.lazyrep.sql.SqlText;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the commands that begin and end transactions and savepoints. */
@@ -62,6 +65,53 @@ final class TransactionControl {
           CommandParser.DEFAULT_ISOLATION,
           isReadCommitted ? "'read committed'" : "'repeatable read'",
           next);
+    }
+  }
+
+  /**
+   * Starts the transaction on the replica that holds the snapshot. It is read-only, because its
+   * writes would be certified from a later version than the snapshot's.
+   */
+  void importSnapshot(Command.ImportSnapshot command) {
+    Transaction transaction = pipeline.getTransaction();
+    if (command.replicaId().isEmpty()) {
+      throw new SqlErrorException(
+          "22023", "invalid snapshot identifier: \"" + command.nativeId() + "\"");
+    }
+    checkSnapshotImport(transaction, command.replicaId());
+    context.setLocalState(
+        context.getLocalState().withSetting(TrackedSetting.REPLICA, command.replicaId(), true));
+    transaction.setReadOnly(true);
+    pipeline.runHidden(
+        ParsedStatement.parse(
+            Statement.of("SET TRANSACTION SNAPSHOT " + SqlText.quoteLiteral(command.nativeId()))),
+        () -> {
+          // On another replica or later, nativeId can name another snapshot.
+          transaction.history.discard();
+          pipeline.reply(StatementRunner.encodeTag("SET"));
+        });
+  }
+
+  private void checkSnapshotImport(Transaction transaction, String replicaId) {
+    if (transaction.hasQueried() || transaction.hasSavepoints()) {
+      throw new SqlErrorException(
+          "25001", "SET TRANSACTION SNAPSHOT must be called before any query");
+    } else if (transaction.isReadCommitted(context)) {
+      throw new SqlErrorException(
+          SqlError.ofUnsupported(
+              "a snapshot-importing transaction must have isolation level REPEATABLE READ",
+              "Use BEGIN ISOLATION LEVEL REPEATABLE READ."));
+    }
+    context.checkSetting(TrackedSetting.REPLICA, replicaId);
+    ReplicaConnection pinned = context.getPinnedReplica();
+    if (!context.supportsReadCommitted()
+        || transaction.hasStarted()
+        || (pinned != null && !pinned.getId().equals(replicaId))) {
+      throw new SqlErrorException(
+          SqlError.ofUnsupported(
+              "the transaction cannot start on " + replicaId + " with its snapshot",
+              "Use PostgreSQL replicas, a session without temporary objects, and only BEGIN and"
+                  + " SET TRANSACTION before it."));
     }
   }
 

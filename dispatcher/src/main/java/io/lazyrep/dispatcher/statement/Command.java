@@ -28,6 +28,12 @@ public sealed interface Command {
   /** Sets the modes of this transaction or the session's defaults. */
   record SetModes(boolean isSessionDefault, Modes modes) implements Command {}
 
+  /**
+   * {@code SET TRANSACTION SNAPSHOT}, with the two parts of a result of pg_export_snapshot. A
+   * missing {@code replicaId} is empty.
+   */
+  record ImportSnapshot(String nativeId, String replicaId) implements Command {}
+
   /** A null {@code value} restores the default. */
   record SetValue(TrackedSetting setting, @Nullable String value, boolean isLocal, String tag)
       implements Command {}

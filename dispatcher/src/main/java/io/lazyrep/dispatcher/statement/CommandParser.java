@@ -168,10 +168,7 @@ public final class CommandParser {
     String key = parseSettingKey();
     if (key.equals("transaction")) {
       if (cursor.accept("snapshot")) {
-        throw new SqlErrorException(
-            SqlError.ofUnsupported(
-                "a snapshot cannot be shared between sessions",
-                "Read in one transaction, for example with pg_dump without --jobs."));
+        return parseSnapshotImport();
       }
       return new Command.SetModes(false, parseModes());
     }
@@ -196,6 +193,12 @@ public final class CommandParser {
               false, new Command.Modes(null, value == null || isReadCommitted(value)));
     }
     return new Command.SetValue(setting, value, isLocal, "SET");
+  }
+
+  private Command parseSnapshotImport() {
+    cursor.require(cursor.peek(0).type() == Token.Type.STRING);
+    String[] parts = cursor.readToken().value().split("@", 2);
+    return new Command.ImportSnapshot(parts[0], parts.length < 2 ? "" : parts[1]);
   }
 
   /** Returns null unless a Boolean value is assigned, so that the engine reports the error. */

@@ -99,7 +99,6 @@ class TransactionControlTest {
             "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE",
             "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE",
             "SET default_transaction_isolation TO 'Serializable'",
-            "SET TRANSACTION SNAPSHOT '1'",
             "PREPARE TRANSACTION 'a'",
             "COMMIT PREPARED 'a'",
             "SELECT lazyrep.transaction_id(), 1")) {

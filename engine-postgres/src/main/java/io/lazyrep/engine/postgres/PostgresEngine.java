@@ -173,6 +173,7 @@ public final class PostgresEngine implements Engine {
             socket,
             context.cluster().database());
     started.connector = connector;
+    connector.setReplicaId(context.node().id());
     if (server instanceof PostgresServer && isAloneOnItsHost()) {
       connector.setClientBackendListener(BackendPriority::lowerPriority);
     }

@@ -22,7 +22,7 @@ class RefusedStatementsTest {
           "SELECT set_config('default_transaction_isolation', 'serializable', false)",
           "BEGIN; DELETE FROM items; PREPARE TRANSACTION 'name'",
           "COMMIT PREPARED 'name'",
-          "BEGIN; SET TRANSACTION SNAPSHOT '00000003-00000001-1'",
+          "BEGIN; SET LOCAL work_mem = 5000; SET TRANSACTION SNAPSHOT '00000003-00000001-1@replica-1'",
           "DO 'BEGIN DELETE FROM items; COMMIT; END'",
           "SELECT lazyrep.transaction_id(), id FROM items",
           "CREATE RULE announce AS ON INSERT TO items DO ALSO (NOTIFY changes)",

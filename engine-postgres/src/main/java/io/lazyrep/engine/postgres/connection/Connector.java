@@ -46,6 +46,7 @@ public final class Connector {
   private IntConsumer clientBackendListener = processId -> {};
   private Consumer<PostgresException> corruptionListener = error -> {};
   private @Nullable CompletableFuture<Map<String, String>> serverDefaults;
+  private String replicaId = "";
   private boolean isClosed;
 
   /** Connections belong to {@code eventLoop}, on which every method must be called. */
@@ -80,6 +81,15 @@ public final class Connector {
 
   public void onClientBackend(BackendConnection connection) {
     clientBackendListener.accept(connection.getProcessId());
+  }
+
+  public void setReplicaId(String id) {
+    replicaId = id;
+  }
+
+  /** Empty unless the server belongs to a replica. */
+  public String getReplicaId() {
+    return replicaId;
   }
 
   /** A directory that only the agent and the server can enter. */

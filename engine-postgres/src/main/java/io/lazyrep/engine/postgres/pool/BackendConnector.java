@@ -63,6 +63,7 @@ final class BackendConnector {
             () -> failureHandler.accept(new IOException("PostgreSQL accepts no connections")));
     Map<String, String> settings = roleDefaults.createOverrides(login);
     settings.putAll(STARTUP_SETTINGS);
+    settings.put(SessionSettings.REPLICA_ID, connector.getReplicaId());
     settings.put(
         ClientSettings.DEFAULT_ISOLATION,
         login.defaults().getOrDefault(ClientSettings.DEFAULT_ISOLATION, "repeatable read"));

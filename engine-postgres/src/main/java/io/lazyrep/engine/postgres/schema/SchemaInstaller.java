@@ -68,6 +68,7 @@ public final class SchemaInstaller {
           "sequence-reads.sql",
           "deferred-triggers.sql",
           "transaction-ids.sql",
+          "exported-snapshots.sql",
           "activity.sql",
           "client-context.sql",
           "held-cursors.sql",

@@ -8,6 +8,9 @@ public final class SessionSettings {
   /** The startup parameter that tells a client connection of the agent from a direct one. */
   public static final String IS_AGENT = "lazyrep_internal.is_agent";
 
+  /** The startup parameter from which exported-snapshots.sql takes the replica's id. */
+  public static final String REPLICA_ID = "lazyrep_internal.replica_id";
+
   /** The settings that the text form of a value depends on. */
   public static final Map<String, String> OUTPUT =
       Map.ofEntries(

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells whether the statements of one run can have read a table that their snapshot lacks. */
 public final class SnapshotCheck {
+  private static final String SNAPSHOT_IMPORT = "SET TRANSACTION SNAPSHOT ";
+
   private final TransactionServices services;
   private final AnalysisContext context;
   private final PooledBackend backend;
@@ -31,6 +33,12 @@ public final class SnapshotCheck {
 
   private boolean isEnabled = true;
 
+  /** Whether the last run has imported a snapshot, which the dispatcher sends alone. */
+  private boolean hasJustImported;
+
+  /** The version of an imported snapshot, which is older than the transaction. */
+  private long importedVersion = Long.MAX_VALUE;
+
   SnapshotCheck(TransactionServices services, AnalysisContext context, PooledBackend backend) {
     this.services = services;
     this.context = context;
@@ -47,12 +55,21 @@ public final class SnapshotCheck {
     mayHaveReleasedLocks = false;
     lockedOids = null;
     unanalyzedStatements.clear();
+    if (hasJustImported && backend.connection.getTransactionStatus() == 'T') {
+      importedVersion = 0;
+      backend
+          .connection
+          .enqueue("SELECT lazyrep_internal.read_snapshot_version()")
+          .thenAccept(result -> importedVersion = result.getOnlyRow().getLong(0));
+    }
+    hasJustImported = false;
   }
 
   /**
    * {@code isAnalyzable} is false if the session's own state can change the statement's meaning.
    */
   void addStatement(StatementProfile profile, StatementFacts facts, boolean isAnalyzable) {
+    hasJustImported |= profile.statement().text().startsWith(SNAPSHOT_IMPORT);
     // LOCK TABLE reads no row, and a query for its tables would take the snapshot.
     if (!isEnabled || profile.kind() == StatementKind.LOCK) {
       return;
@@ -72,7 +89,9 @@ public final class SnapshotCheck {
   /** Whether {@link #completeAnalyses} could make {@link #isSnapshotValid} true. */
   boolean needsAnalyses(long snapshotVersion) {
     return !unanalyzedStatements.isEmpty()
-        && !services.getDatabase().isSnapshotValid(snapshotVersion, null);
+        && !services
+            .getDatabase()
+            .isSnapshotValid(Math.min(snapshotVersion, importedVersion), null);
   }
 
   /** Finds the tables of the current run's statements, unless the schema has changed since. */
@@ -135,7 +154,8 @@ public final class SnapshotCheck {
   }
 
   /** Whether no table of the current run was truncated or rewritten after the snapshot. */
-  public boolean isSnapshotValid(long snapshotVersion) {
+  public boolean isSnapshotValid(long startVersion) {
+    long snapshotVersion = Math.min(startVersion, importedVersion);
     if (lockedOids != null && !lockedOids.contains(0L)) {
       return services.getDatabase().isSnapshotValidFor(snapshotVersion, lockedOids);
     } else if (needsAnalyses(snapshotVersion)) {
