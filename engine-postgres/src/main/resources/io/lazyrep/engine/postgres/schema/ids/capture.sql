@@ -103,15 +103,21 @@ BEGIN
 END $$;
 
 -- COPY FREEZE needs a table whose file is from the current subtransaction, which the server remembers by the old id.
-CREATE OR REPLACE FUNCTION lazyrep_internal.renew_empty_file(table_id regclass) RETURNS void
+-- TRUNCATE sets that mark again. It deletes the former files only at a commit, and the origin rolls a new table back,
+-- so the table then returns to them. Without relhastriggers, TRUNCATE sees neither triggers nor foreign keys.
+CREATE OR REPLACE FUNCTION lazyrep_internal.mark_file_as_new(table_id regclass) RETURNS void
 LANGUAGE plpgsql AS $$
+DECLARE
+    table_ids oid[] := ARRAY[table_id, (SELECT reltoastrelid FROM pg_class WHERE oid = table_id)];
+    originals pg_class[] := ARRAY(SELECT c FROM pg_class c
+        WHERE oid = ANY (table_ids || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = ANY (table_ids))));
 BEGIN
-    IF pg_relation_size(table_id) = 0 AND NOT EXISTS (
-        SELECT FROM pg_trigger WHERE tgrelid = table_id AND (tgtype & 32 <> 0 OR (tgconstrrelid NOT IN (0, tgrelid)
-            AND (SELECT confrelid FROM pg_constraint WHERE oid = tgconstraint) = tgrelid)))
-    THEN
-        EXECUTE format('TRUNCATE ONLY %s', table_id);
-    END IF;
+    UPDATE pg_class SET relhastriggers = false WHERE oid = table_id AND relhastriggers;
+    EXECUTE format('TRUNCATE ONLY %s', table_id);
+    UPDATE pg_class c
+    SET (relfilenode, relhastriggers, relpages, reltuples, relfrozenxid, relminmxid) = (original.relfilenode,
+        original.relhastriggers, original.relpages, original.reltuples, original.relfrozenxid, original.relminmxid)
+    FROM unnest(originals) original WHERE c.oid = original.oid;
 END $$;
 
 -- Applies id_maps in a client's transaction, inside a command whose event triggers ignore nested ones.
@@ -133,6 +139,6 @@ BEGIN
     WHERE difference > 0
     UNION ALL SELECT 'e', oid, NULL FROM pg_type
     WHERE oid = ANY (lazyrep_internal.list_new_ids(id_maps -> 'pg_type')) AND typtype = 'e';
-    PERFORM lazyrep_internal.renew_empty_file(oid) FROM pg_class
+    PERFORM lazyrep_internal.mark_file_as_new(oid) FROM pg_class
     WHERE oid = ANY (lazyrep_internal.list_new_ids(id_maps -> 'pg_class')) AND relkind = 'r';
 END $$;
