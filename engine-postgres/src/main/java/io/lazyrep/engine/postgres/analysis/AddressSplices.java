@@ -17,7 +17,7 @@ final class AddressSplices {
   private static final String OPERATOR = "\\s*(?:[=<>!]{1,2}|(?:not\\s+)?in\\b|between\\b)";
   private static final String OPENING = "(?:[\\s(\\['\"{]|any\\b|array\\b|values\\b)*+";
   private static final String PLACEHOLDER = "%(?:(\\d{1,4})\\$)?-?\\d*[Ls]";
-  private static final String LEADING_COLUMN = "\\bctid\\b\"?" + OPERATOR + OPENING;
+  static final String LEADING_COLUMN = "\\bctid\\b\"?" + OPERATOR + OPENING;
   private static final String TRAILING_COLUMN = "['\\s]*[=<>!]{1,2}\\s*(?:\\w+\\.)?\"?ctid\\b";
 
   private static final Pattern ANY_PLACEHOLDER =
@@ -141,7 +141,7 @@ final class AddressSplices {
     int depth = 0;
     int commaCount = 0;
     for (int index = firstIndex; index < tokens.size(); index++) {
-      depth += getDepthChange(index);
+      depth += getDepthChange(tokens.get(index));
       if (depth < 0) {
         break;
       } else if (depth == 0 && isSymbol(index, ",")) {
@@ -159,7 +159,7 @@ final class AddressSplices {
     int depth = 0;
     for (int index = firstIndex; index >= 0 && index < tokens.size(); index += step) {
       Token token = tokens.get(index);
-      depth += step * getDepthChange(index);
+      depth += step * getDepthChange(token);
       if (depth < 0
           || (depth == 0
               && token.type() != Token.Type.STRING
@@ -204,11 +204,11 @@ final class AddressSplices {
     return names;
   }
 
-  private int getDepthChange(int index) {
-    if (isSymbol(index, "(") || isSymbol(index, "[")) {
+  static int getDepthChange(Token token) {
+    if (token.isSymbol("(") || token.isSymbol("[")) {
       return 1;
     }
-    return isSymbol(index, ")") || isSymbol(index, "]") ? -1 : 0;
+    return token.isSymbol(")") || token.isSymbol("]") ? -1 : 0;
   }
 
   private boolean isSymbol(int index, String symbol) {

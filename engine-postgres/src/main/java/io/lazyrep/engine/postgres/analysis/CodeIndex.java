@@ -34,6 +34,7 @@ public final class CodeIndex {
    * @param settingNames the parameters that it can read with {@code current_setting}
    * @param readsAddress whether a view, a routine or a {@code DO} block in it uses {@code ctid}
    * @param hasForeignAddress whether it has a {@code tid} that is a literal, computed or stored
+   * @param executesData whether data can supply a condition of its or a trigger's dynamic SQL
    * @param mayWrite whether it or the code that it names has DML or dynamic SQL
    * @param setsNamedConstraints whether it can run {@code SET CONSTRAINTS} with a name
    * @param setsImmediateMode whether it can run {@code SET CONSTRAINTS ... IMMEDIATE}
@@ -47,6 +48,7 @@ public final class CodeIndex {
       Set<String> settingNames,
       boolean readsAddress,
       boolean hasForeignAddress,
+      boolean executesData,
       boolean mayWrite,
       boolean setsNamedConstraints,
       boolean setsImmediateMode,
@@ -54,6 +56,9 @@ public final class CodeIndex {
       boolean takesLocks,
       boolean showsAllSettings,
       LockUse lockUse) {}
+
+  /** The components of {@link Reach} with these names, for one statement of a routine. */
+  public record AddressUse(boolean readsAddress, boolean hasForeignAddress) {}
 
   /**
    * What the code that a statement can reach does with locks.
@@ -226,6 +231,14 @@ public final class CodeIndex {
         : computeReach(profile, preparedText);
   }
 
+  /** Another statement of the routine can select the {@code ctid} that {@code text} compares. */
+  public AddressUse findAddressUse(String text) {
+    Search search = new Search();
+    search.addCode(CodeWords.of(text), true);
+    search.run();
+    return new AddressUse(search.readsAddress, search.makesAddress());
+  }
+
   private Reach computeReach(StatementProfile profile, String preparedText) {
     String text = profile.statement().text();
     Search search = new Search();
@@ -246,10 +259,7 @@ public final class CodeIndex {
     Set<Long> sequenceOids = new HashSet<>(search.listSequenceOids());
     sequenceOids.addAll(implicitCode.listSequenceOids());
     boolean hasForeignAddress =
-        search.traits.contains(CodeWords.Trait.MAKES_ADDRESS)
-            || (search.traits.contains(CodeWords.Trait.SPLICES_ADDRESS) && search.hasDynamicSql())
-            || (search.traits.contains(CodeWords.Trait.PARSES_DOCUMENT)
-                && search.traits.contains(CodeWords.Trait.DECLARES_ADDRESS_COLUMN))
+        search.makesAddress()
             || (search.traits.contains(CodeWords.Trait.COMPARES_ADDRESS)
                 && !search.traits.contains(CodeWords.Trait.SELECTS_ADDRESS));
     boolean mayWrite = search.traits.contains(CodeWords.Trait.HAS_DML) || search.hasDynamicSql();
@@ -269,6 +279,7 @@ public final class CodeIndex {
         Set.copyOf(search.settingNames),
         search.readsAddress,
         hasForeignAddress,
+        search.traits.contains(CodeWords.Trait.EXECUTES_DATA),
         mayWrite,
         search.traits.contains(CodeWords.Trait.SETS_NAMED_CONSTRAINTS),
         search.traits.contains(CodeWords.Trait.NAMES_IMMEDIATE_MODE),
@@ -326,6 +337,13 @@ public final class CodeIndex {
       return readsAny
           ? sequenceOidsByName.values().stream().flatMap(List::stream).toList()
           : sequenceOids;
+    }
+
+    private boolean makesAddress() {
+      return traits.contains(CodeWords.Trait.MAKES_ADDRESS)
+          || (traits.contains(CodeWords.Trait.SPLICES_ADDRESS) && hasDynamicSql())
+          || (traits.contains(CodeWords.Trait.PARSES_DOCUMENT)
+              && traits.contains(CodeWords.Trait.DECLARES_ADDRESS_COLUMN));
     }
 
     private boolean hasDynamicSql() {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class CodeWords {
   enum Trait {
     HAS_DYNAMIC_SQL,
+    /** Data can supply a condition of its dynamic SQL. */
+    EXECUTES_DATA,
     HAS_DML,
     OBSERVES_LOCKS,
     /** It has a locking clause or a {@code LOCK TABLE}. */
@@ -155,17 +157,21 @@ final class CodeWords {
           (previous.equals("for") || previous.equals("key"))
               && LOCK_STRENGTHS.contains(token.value()));
       switch (token.value()) {
-        case "execute" ->
-            addTrait(
-                ShowAll.isExecutedAt(tokens, index)
-                    ? Trait.SHOWS_ALL_SETTINGS
-                    : Trait.HAS_DYNAMIC_SQL,
-                !next.equals("function") && !next.equals("procedure"));
+        case "execute" -> {
+          if (ShowAll.isExecutedAt(tokens, index)) {
+            traits.add(Trait.SHOWS_ALL_SETTINGS);
+          } else if (!next.equals("function") && !next.equals("procedure")) {
+            traits.add(Trait.HAS_DYNAMIC_SQL);
+            // As the first word, it runs a prepared statement.
+            addTrait(Trait.EXECUTES_DATA, index > 0 && DynamicTexts.dependsOnData(tokens, index));
+          }
+        }
         // In a string, the words can be data. The trace reports them if they run.
         case "show" ->
             addTrait(Trait.SHOWS_ALL_SETTINGS, depth == 0 && ShowAll.startsAt(tokens, index));
         case "insert", "update", "delete", "merge", "copy" -> traits.add(Trait.HAS_DML);
-        case "query_to_xml", "table_to_xml" -> traits.add(Trait.HAS_DYNAMIC_SQL);
+        case "query_to_xml", "table_to_xml" ->
+            traits.addAll(List.of(Trait.HAS_DYNAMIC_SQL, Trait.EXECUTES_DATA));
         case "pg_sequences", "pg_sequence_last_value", "pg_get_sequence_data" ->
             traits.add(Trait.READS_ANY_SEQUENCE);
         case "last_value", "is_called" -> addTrait(Trait.NAMES_SEQUENCE_COLUMN, !next.equals("("));

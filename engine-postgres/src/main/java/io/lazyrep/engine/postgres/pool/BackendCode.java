@@ -20,6 +20,9 @@ public final class BackendCode {
   /** The effects of the routines that the catalog lacks: temporary and uncommitted ones. */
   public SessionEffects privateEffects = SessionEffects.NONE;
 
+  /** Whether data can supply a condition of the dynamic SQL in those routines. */
+  public boolean privateCodeExecutesData;
+
   /** The only session that may run user code here, if that code keeps more than plans. */
   private @Nullable SessionId exclusiveSession;
 

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class NestedStatementTrace {
   private static final String CONTEXT_PREFIX = "SQL statement \"";
   private static final String CONTEXT_SUFFIX = "\"\nPL/";
+  private static final String AGENT_CONTEXT_SUFFIX = CONTEXT_SUFFIX + "pgSQL function lazyrep_";
   private static final SqlError SUPPRESSED =
       SqlError.ofUnsupported(
           "a statement that uses client_min_messages cannot also run dynamic SQL",
@@ -50,6 +51,7 @@ final class NestedStatementTrace {
   private record Watch(CompletableFuture<RoutineCalls> calls, SessionEffects effects) {}
 
   private final PooledBackend backend;
+  private final DynamicAddressCheck addressCheck;
   private Consumer<SqlError> refusalHandler = refusal -> {};
 
   /** Null unless the transaction can reach dynamic SQL. */
@@ -69,7 +71,8 @@ final class NestedStatementTrace {
   /** A text with several statements is reported once for each. */
   private String lastText = "";
 
-  NestedStatementTrace(PooledBackend backend) {
+  NestedStatementTrace(PooledBackend backend, DynamicAddressCheck addressCheck) {
+    this.addressCheck = addressCheck;
     this.backend = backend;
   }
 
@@ -238,6 +241,10 @@ final class NestedStatementTrace {
     SqlError sizeRefusal = TokenLimit.findRefusal(text);
     if (sizeRefusal != null) {
       refusalHandler.accept(sizeRefusal);
+      return;
+    }
+    if (!context.startsWith(AGENT_CONTEXT_SUFFIX, end) && !addressCheck.acceptNestedText(text)) {
+      refusalHandler.accept(ReachableCode.FOREIGN_ADDRESS);
       return;
     }
     List<Token> tokens = SqlLexer.tokenize(text);

@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
  * sequence-reads.sql and deferred-triggers.sql.
  */
 final class ReachableCode {
-  private static final SqlError FOREIGN_ADDRESS =
+  static final SqlError FOREIGN_ADDRESS =
       SqlError.ofUnsupported(
           "a ctid that is a literal, a parameter or a stored value cannot reach a view or routine",
           "Use the primary key, or select and use the ctid in one statement or routine.");
@@ -29,6 +29,7 @@ final class ReachableCode {
   private static final String BINARY_ADDRESS_LENGTH = "\0\0\0\6";
 
   private final BackendConnection connection;
+  private final DynamicAddressCheck addressCheck;
 
   /** The sequences that the transaction's own views and routines, which no index has, can read. */
   private final Set<Long> definedSequenceOids = new HashSet<>(0);
@@ -36,6 +37,7 @@ final class ReachableCode {
   /** The last statement, or an empty string unless a Query message has contained it. */
   private String lastQueryText = "";
 
+  private boolean mayHaveWritten;
   private boolean hasConstraintTrigger;
   private boolean setsNamedConstraints;
   private boolean setsImmediateMode;
@@ -45,7 +47,8 @@ final class ReachableCode {
   private boolean alignsDraws;
 
   /** {@code isPinned} stands for temporary tables, whose triggers no index has. */
-  ReachableCode(BackendConnection connection, boolean isPinned) {
+  ReachableCode(BackendConnection connection, DynamicAddressCheck addressCheck, boolean isPinned) {
+    this.addressCheck = addressCheck;
     this.connection = connection;
     hasConstraintTrigger = isPinned;
   }
@@ -80,6 +83,15 @@ final class ReachableCode {
       StatementRefusals.writeError(FOREIGN_ADDRESS, connection, handler);
       return;
     }
+    if (isDefinition) {
+      addressCheck.addDefinition(reach);
+    }
+    addressCheck.addStatement(reach, () -> bindsAddress(operation));
+    if (mayHaveWritten && profile.kind() == StatementKind.TRUNCATE) {
+      connection.writeInternalStatement(
+          "SELECT lazyrep_internal.report_before_new_storage()", handler);
+    }
+    mayHaveWritten |= reach.mayWrite();
     // The marker would give a transaction that only reads an id.
     if (hasConstraintTrigger && reach.mayWrite()) {
       mayHaveDeferredTriggers = true;

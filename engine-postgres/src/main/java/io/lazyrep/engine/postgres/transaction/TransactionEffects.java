@@ -51,13 +51,16 @@ final class TransactionEffects {
     this.start = start;
     this.backend = backend;
     this.variables = variables;
-    trace = new NestedStatementTrace(backend);
+    DynamicAddressCheck addressCheck =
+        new DynamicAddressCheck(() -> services.getSchemaFacts().code(), backend.code);
+    trace = new NestedStatementTrace(backend, addressCheck);
     drawPlanner = new DrawPlanner(services, backend.connection);
-    reachableCode = new ReachableCode(backend.connection, start.isPinned());
+    reachableCode = new ReachableCode(backend.connection, addressCheck, start.isPinned());
     lockTimeoutUse = new LockTimeoutUse(start.state());
     isParsingAltered = start.isPinned();
     if (!start.isPinned()) {
       backend.code.privateEffects = SessionEffects.NONE;
+      backend.code.privateCodeExecutesData = false;
     }
   }
 

@@ -2,8 +2,8 @@
 -- the backend's native cache of the sequence, so that cache is filled with values that the log has granted:
 -- a native lease. No value is replaced afterwards.
 --
--- The backend reports its native currval before each row is stored. NativeLeases.java accepts it only if
--- every value up to it is granted to this transaction, and aborts the transaction otherwise.
+-- The backend reports its native currval before each row is stored, and before a lease ends. NativeLeases.java
+-- accepts it only if every value up to it is granted to this transaction, and aborts the transaction otherwise.
 --
 -- The setting native_leases only says when the cache needs more values, so a rollback may restore an older
 -- one. It has an entry for each sequence that the current statement has filled:
@@ -67,6 +67,34 @@ BEGIN
     PERFORM lazyrep_internal.report_native_value(seqrelid, false) FROM pg_sequence WHERE seqrelid = ANY (sequence_ids);
   END IF;
   PERFORM lazyrep_internal.report_temporary_draw();
+END $$;
+
+-- Must precede a command that can replace the storage of a sequence, after which no report can be verified.
+CREATE OR REPLACE FUNCTION lazyrep_internal.report_before_new_storage() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_setting('lazyrep_internal.native_leases', true) <> '' THEN
+    PERFORM lazyrep_internal.report_native_draws();
+  END IF;
+END $$;
+
+-- For NativeDrawReader.java. A rollback can have released the lock that currval needs.
+CREATE OR REPLACE FUNCTION lazyrep_internal.report_final_values(sequence_ids oid[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' AS $$
+BEGIN
+  PERFORM lazyrep_internal.report_native_value(seqrelid, false) FROM pg_sequence WHERE seqrelid = ANY (sequence_ids);
+END $$;
+
+-- Must precede a draw of nextval that bypasses the native cache. An earlier statement of the run can have a lease.
+CREATE OR REPLACE FUNCTION lazyrep_internal.end_native_lease(sequence regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = sequence AND deptype = 'i')
+    AND current_setting('lazyrep_internal.is_agent', true) = 'on'
+  THEN
+    PERFORM lazyrep_internal.report_native_value(sequence, false);
+    PERFORM lazyrep_internal.send_to_agent('native_end ' || sequence::oid);
+  END IF;
 END $$;
 
 -- Makes the backend's next draws return the value_count values after baseline, and returns the last value
@@ -215,5 +243,5 @@ END $$;
 REVOKE ALL ON FUNCTION
   lazyrep_internal.report_native_value, lazyrep_internal.report_native_draws, lazyrep_internal.fill_native_cache,
   lazyrep_internal.renew_native_lease, lazyrep_internal.begin_native_draws, lazyrep_internal.confirm_native_draws,
-  lazyrep_internal.resume_native_lease
+  lazyrep_internal.resume_native_lease, lazyrep_internal.end_native_lease
 FROM PUBLIC;
