@@ -55,6 +55,11 @@ public final class SequenceLease {
     return OptionalLong.of(value);
   }
 
+  /** Treats the remaining values as used. */
+  public synchronized void discardValues() {
+    skipValues(remainingCount);
+  }
+
   public boolean isFromCache() {
     return changeNumber == NOT_RETURNABLE;
   }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: no run ends successfully unless the log has granted every native draw from a shared
  * sequence to this transaction. A cache has consecutive values, so the backend's {@code currval}
- * implies all draws before it.
+ * implies all draws before it. The remaining values of a lease are returned only if that position
+ * is known, and are otherwise discarded.
  */
 final class NativeLeases {
   private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
@@ -158,11 +159,16 @@ final class NativeLeases {
     } else {
       sequences.setAssignedValue(entry.key, value);
     }
-    if (!entry.filenode.equals(fields[2]) && !Objects.equals(previousValue, value)) {
+    long readCount = Long.parseLong(fields[4]);
+    // New storage discards the cache, and each later draw reads that storage.
+    boolean mayHaveLeftCache = entry.cache == null || entry.cache.readCount() != readCount;
+    if (!entry.filenode.equals(fields[2])
+        && !Objects.equals(previousValue, value)
+        && mayHaveLeftCache) {
       abortTransaction(value);
     } else if (entry.sequence != null) {
       long confirmedValue = Objects.requireNonNull(previousValue);
-      if (hasConsecutiveDraws(entry, confirmedValue, value, Long.parseLong(fields[4]))) {
+      if (hasConsecutiveDraws(entry, confirmedValue, value, readCount)) {
         confirmation = confirmation.thenCompose(done -> takeValues(entry, confirmedValue, value));
       } else {
         abortTransaction(value);
@@ -192,12 +198,32 @@ final class NativeLeases {
     return List.copyOf(entriesByOid.keySet());
   }
 
-  /** Must precede any other use of the sequence's lease or native {@code currval}. */
+  List<String> listSharedOids() {
+    return entriesByOid.keySet().stream()
+        .filter(oid -> Objects.requireNonNull(entriesByOid.get(oid)).sequence != null)
+        .toList();
+  }
+
+  /** Ends the leases without a return, because the backend can have drawn the remaining values. */
+  void discardLeases() {
+    entriesByOid.values().stream()
+        .flatMap(entry -> Stream.ofNullable(entry.lease))
+        .forEach(SequenceLease::discardValues);
+    entriesByOid.clear();
+  }
+
+  /**
+   * Must follow a report of the position, and precede any other use of the sequence's lease or
+   * native {@code currval}.
+   */
   void removeSequence(String oid) {
     entriesByOid.remove(oid);
   }
 
-  /** As {@link TransactionSequences#releaseLeases}. It also waits for the confirmation. */
+  /**
+   * As {@link TransactionSequences#releaseLeases}, after a report of each position. It also waits
+   * for the confirmation.
+   */
   CompletableFuture<Void> releaseLeases() {
     if (entriesByOid.isEmpty() && confirmation.isDone()) {
       return leases.releaseLeases();
@@ -210,7 +236,7 @@ final class NativeLeases {
    * Must precede the return of the remaining values, so that {@code ALTER SEQUENCE} finds no value
    * in the storage that the counter lacks. It fails only with the server, and then completes too.
    */
-  CompletableFuture<Void> rewindStorages() {
+  private CompletableFuture<Void> rewindStorages() {
     List<Entry> entries = List.copyOf(entriesByOid.values());
     entriesByOid.clear();
     CompletableFuture<?>[] rewinds =

@@ -14,6 +14,7 @@ import io.lazyrep.replica.sequence.TransactionSequences;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -130,14 +131,12 @@ public final class TransactionCalls {
   private void runCall(String[] fields, String callToken) {
     Consumer<String> reply = text -> reply(callToken, text);
     switch (fields[0]) {
-      case "lease" -> {
-        nativeLeases.removeSequence(fields[1]);
-        sequences.leaseValues(fields, reply, () -> callToken.equals(token));
-      }
+      case "lease" -> sequences.leaseValues(fields, reply, () -> callToken.equals(token));
       case "native_lease" -> nativeLeases.leaseValues(fields, reply);
       case "native_filled" -> nativeLeases.recordFill(fields);
       case "native_private" -> nativeLeases.recordPrivateSequence(fields);
       case "native_value" -> nativeLeases.recordValue(fields);
+      case "native_end" -> nativeLeases.removeSequence(fields[1]);
       case "native_sequences" -> reply.accept(String.join(" ", nativeLeases.listOids()));
       case "native_refresh" -> replyAfterRefresh(nativeLeases.refreshStorage(fields[1]), reply);
       case "detach" -> detachedFilenodes.add(fields[1]);
@@ -217,9 +216,19 @@ public final class TransactionCalls {
     return nativeLeases.releaseLeases();
   }
 
+  /** Returns the OIDs of the shared sequences that have a native lease. */
+  public List<String> listSharedNativeSequences() {
+    return nativeLeases.listSharedOids();
+  }
+
+  /** Must precede {@link #releaseLeases} if the backend's positions in them are unknown. */
+  public void discardNativeLeases() {
+    nativeLeases.discardLeases();
+  }
+
   /** Must precede the release of the backend. */
   public void close() {
-    nativeLeases.rewindStorages();
+    nativeLeases.discardLeases();
     leases.close();
     if (!token.isEmpty()) {
       token = "";

@@ -130,6 +130,11 @@ final class NoticeHandler implements TransactionCalls.Listener {
     return isFirstRun;
   }
 
+  /** Null until the backend has called the agent. */
+  @Nullable TransactionCalls findCalls() {
+    return calls;
+  }
+
   /** Returns null unless the run must wait until its unused sequence values are returned. */
   @Nullable CompletableFuture<Void> releaseSequenceLeases() {
     CompletableFuture<Void> release = calls == null ? null : calls.releaseLeases();

@@ -5,6 +5,7 @@ import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.calls.TransactionCalls;
 import io.lazyrep.engine.postgres.capture.CapturedChanges;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
@@ -26,6 +27,7 @@ final class RunVerifier {
   private final OperationWriter writer;
   private final BackendConnection connection;
   private final boolean finishes;
+  private boolean areDrawsChecked;
   private boolean isConfigurationChecked;
 
   RunVerifier(
@@ -41,7 +43,8 @@ final class RunVerifier {
 
   /** Starts again after each wait, because a wait can outdate the earlier checks. */
   void verifyRun() {
-    if (awaitCheck(executor.getNotices().releaseSequenceLeases())
+    if (awaitCheck(startDrawCheck())
+        || awaitCheck(executor.getNotices().releaseSequenceLeases())
         || transaction.getProtocol().withholdResult(this::verifyRun)
         || awaitCheck(startSnapshotCheck())
         || awaitCheck(startConfigurationCheck())) {
@@ -72,6 +75,15 @@ final class RunVerifier {
       transaction.continueAfter(check, checked -> verifyRun());
     }
     return check != null;
+  }
+
+  private @Nullable CompletableFuture<Void> startDrawCheck() {
+    TransactionCalls calls = executor.getNotices().findCalls();
+    if (calls == null || areDrawsChecked) {
+      return null;
+    }
+    areDrawsChecked = true;
+    return NativeDrawReader.readPositions(calls, connection, writer);
   }
 
   private @Nullable CompletableFuture<Void> startSnapshotCheck() {

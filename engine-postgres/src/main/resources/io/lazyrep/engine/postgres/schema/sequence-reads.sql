@@ -14,6 +14,7 @@ RETURN sequence::oid = ANY (
 CREATE OR REPLACE FUNCTION lazyrep_internal.refresh_sequences(sequence_ids oid[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp @EVENT_PLANNER_SETTINGS@ AS $$
 BEGIN
+  PERFORM lazyrep_internal.report_native_draws();
   PERFORM lazyrep_internal.call_agent('refresh ' || array_to_string(sequence_ids, ' '));
   IF NOT current_setting('transaction_read_only')::boolean THEN
     PERFORM lazyrep_internal.align_storage(sequence) FROM lazyrep_internal.own_sequences

@@ -164,6 +164,7 @@ BEGIN
     lease := jsonb_build_array(value, (lease -> 1)::bigint - 1, lease -> 2);
     PERFORM lazyrep_internal.send_to_agent('drawn ' || sequence::oid || ' ' || value);
   ELSE
+    PERFORM lazyrep_internal.end_native_lease(sequence);
     reply := lazyrep_internal.request_lease(sequence, 'lease', NULL);
     IF reply IS NULL THEN
       RETURN NULL;
@@ -230,6 +231,10 @@ BEGIN
     new_epoch := lazyrep_internal.call_agent_without_leases(concat_ws(' ', 'setval', description, value, is_called));
   END IF;
   PERFORM lazyrep_setval(sequence, value, is_called);
+  IF description IS NULL AND current_setting('lazyrep_internal.is_agent', true) = 'on' THEN
+    -- The native currval no longer belongs to a lease from before the sequence became private.
+    PERFORM lazyrep_internal.send_to_agent('native_end ' || sequence::oid);
+  END IF;
   -- The applier can have stored a later setval since the reply.
   IF new_epoch < (lazyrep_internal.read_position(description)).epoch THEN
     PERFORM lazyrep_internal.align_storage(sequence);
@@ -475,6 +480,7 @@ DECLARE
   current_value bigint;
 BEGIN
   IF TG_EVENT = 'ddl_command_start' THEN
+    PERFORM lazyrep_internal.report_before_new_storage();
     GET DIAGNOSTICS context = PG_CONTEXT;
     candidate_ids := ARRAY(SELECT lazyrep_internal.list_restart_candidates(CASE
       WHEN strpos(context, E'\n') = 0 THEN current_query()
