@@ -33,4 +33,7 @@ public sealed interface LockCall {
    *     statement again, because the sequence would repeat the values drawn in between.
    */
   record Claim(boolean isIrreversible) implements LockCall {}
+
+  /** Takes no lock. The result is whether the transaction is certified even without a writeset. */
+  record CheckCertification() implements LockCall {}
 }

@@ -87,6 +87,10 @@ final class LockCallHandler implements Cancellable {
       tryAcquire(attempt, acquire);
       return;
     }
+    if (call instanceof LockCall.CheckCertification) {
+      attempt.answerLockCall(transaction.getRevealedId() != null);
+      return;
+    }
     if (call instanceof LockCall.Claim claim) {
       if (claim.isIrreversible()) {
         repeatability.recordIrreversibleCall();

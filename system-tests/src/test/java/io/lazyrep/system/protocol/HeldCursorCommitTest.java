@@ -86,6 +86,19 @@ class HeldCursorCommitTest {
   }
 
   @Test
+  void aCancelRequestRollsBackPermanentWrites() throws Exception {
+    cluster.execute("CREATE TABLE cancelled_orders (id int)");
+    try (Connection connection = cluster.connect()) {
+      execute(connection, "BEGIN; INSERT INTO cancelled_orders VALUES (1)");
+      execute(connection, DECLARATION + "pg_sleep(30)");
+      CompletableFuture<String> commit = startSleep(connection, "COMMIT");
+      connection.unwrap(PGConnection.class).cancelQuery();
+      assertThat(commit.get()).isEqualTo("57014");
+      assertThat(queryColumn(connection, "TABLE cancelled_orders")).isEmpty();
+    }
+  }
+
+  @Test
   void aTerminationInterruptsTheQuery() throws Exception {
     try (Connection connection = cluster.connect()) {
       int processId = connection.unwrap(PGConnection.class).getBackendPID();
@@ -124,14 +137,14 @@ class HeldCursorCommitTest {
   }
 
   @Test
-  void aLockCallAtTheCommitOfWritesIsRefused() throws SQLException {
+  void aLockCallAtTheCommitOfWritesKeepsTheApplierRunning() throws SQLException {
     cluster.execute("CREATE TABLE jobs (id int PRIMARY KEY)");
     try (Connection writer = cluster.connect();
         Connection reader = cluster.connect()) {
       execute(writer, "BEGIN; INSERT INTO jobs VALUES (3)");
       execute(writer, DECLARATION + "id FROM jobs WHERE pg_try_advisory_xact_lock(id)");
-      assertFails(writer, "COMMIT", "0A000");
-      execute(writer, "INSERT INTO jobs VALUES (3)");
+      execute(writer, "COMMIT");
+      assertThat(queryValue(writer, "FETCH report")).isEqualTo("3");
       assertThat(queryValue(reader, "TABLE jobs")).isEqualTo("3");
     }
   }

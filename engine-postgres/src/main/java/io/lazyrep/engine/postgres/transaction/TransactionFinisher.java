@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres.transaction;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.writeset.Writeset;
@@ -52,6 +53,9 @@ final class TransactionFinisher {
   private @Nullable CompletableFuture<QueryResult> sessionProbe;
   private @Nullable Map<String, String> newSettings;
   private boolean isCommitRunning;
+
+  /** Whether the held cursors or temporary objects have changed, until the cursors are stored. */
+  private boolean mayHaveUnstoredCursors;
 
   /** Whether its own table lock has made a build of its writeset fail. */
   private boolean wasBlockedByOwnLock;
@@ -118,8 +122,8 @@ final class TransactionFinisher {
       SessionChanges session =
           effects.getSettingTracker().interpretProbe(sessionProbe.join(), start.isReadCommitted());
       newSettings = session.settings();
-      boolean changedLocalState =
-          session.wroteTemporaryTable() || !session.localObjects().equals(backend.localObjects);
+      mayHaveUnstoredCursors = !session.localObjects().equals(backend.localObjects);
+      boolean changedLocalState = session.wroteTemporaryTable() || mayHaveUnstoredCursors;
       if (changedLocalState || (start.isPinned() && changes.isEmpty())) {
         keepLocalState(changes);
         return;
@@ -261,8 +265,34 @@ final class TransactionFinisher {
       transaction.abortWith(ExecutionErrors.SCHEMA_CHANGE_WITH_LOCAL_STATE);
       return;
     }
-    buildWithLocks(
-        changes, failure -> failAfterCachingTables(changes, failure), this::awaitResolve);
+    Runnable build =
+        () ->
+            buildWithLocks(
+                changes, failure -> failAfterCachingTables(changes, failure), this::awaitResolve);
+    if (changes.isEmpty()) {
+      build.run();
+    } else {
+      // The writeset then has the keys of the cursors' advisory locks.
+      storeHeldCursors(build);
+    }
+  }
+
+  /** Must precede a submission. The client can cancel the queries, as it can during COMMIT. */
+  private void storeHeldCursors(Runnable continuation) {
+    if (!mayHaveUnstoredCursors) {
+      continuation.run();
+      return;
+    }
+    mayHaveUnstoredCursors = false;
+    transaction.changeState(TransactionState.RUNNING);
+    transaction.continueAfter(
+        writer.getHeldCursors().storeNewCursors(services.getDatabase()),
+        stored -> {
+          transaction.changeState(TransactionState.FINISHING);
+          CompletableFuture<Void> signalsEnded = new CompletableFuture<>();
+          backend.stopCancelling(() -> signalsEnded.complete(null));
+          transaction.continueAfter(signalsEnded, ended -> continuation.run());
+        });
   }
 
   /**
@@ -287,16 +317,30 @@ final class TransactionFinisher {
   }
 
   private void awaitResolve(@Nullable Writeset writeset) {
+    if (writeset != null) {
+      storeHeldCursors(() -> reportOutcome(writeset));
+    } else if (mayHaveUnstoredCursors && start.isExplicit()) {
+      CompletableFuture<Boolean> answer = new CompletableFuture<>();
+      transaction.getReporter().reportLockCall(new LockCall.CheckCertification(), answer::complete);
+      transaction.continueAfter(
+          answer,
+          isCertified -> {
+            mayHaveUnstoredCursors = isCertified;
+            storeHeldCursors(() -> reportOutcome(null));
+          });
+    } else {
+      reportOutcome(null);
+    }
+  }
+
+  private void reportOutcome(@Nullable Writeset writeset) {
     Outcome.Finished outcome = new Outcome.Finished(writeset, newSettings, true, true);
     if (writeset == null || writeset.changes().length == 0) {
       transaction.completeRun(outcome);
       return;
     }
-    // As in COMMIT, statement_timeout does not apply to the query of a held cursor.
-    backend.connection.enqueue("SET LOCAL statement_timeout = 0");
     transaction.continueAfter(
-        backend.connection.query(
-            "SELECT lazyrep_internal.check_local_commit(), lazyrep_internal.try_held_cursors()"),
+        backend.connection.query("SELECT lazyrep_internal.check_local_commit()"),
         checked -> {
           services.getApplyCoordinator().addPendingCommit(transaction, writeset);
           transaction.completeRun(outcome);

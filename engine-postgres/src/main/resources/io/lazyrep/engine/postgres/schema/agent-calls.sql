@@ -37,9 +37,6 @@ BEGIN
     -- CREATE INDEX evaluates constant expressions before check_side_effects, and IndexPlanner answers no call.
     PERFORM lazyrep_internal.refuse('an index cannot use sequences or advisory locks',
       'Use them in a trigger.');
-  ELSIF current_setting('lazyrep_internal.is_cursor_trial', true) = 'on' AND request ~ '^(un)?lock' THEN
-    PERFORM lazyrep_internal.refuse('a WITH HOLD cursor cannot use advisory locks at the commit of writes',
-      'Declare the cursor in a transaction of its own.');
   END IF;
   PERFORM lazyrep_internal.send_to_agent(request, token);
   LOOP

@@ -216,9 +216,13 @@ BEGIN ATOMIC
   ) AS entry;
 END;
 
--- The engine's own portals are no cursors of the session.
+-- The engine's own portals are no cursors of the session. The comment is that of redeclare_cursor.
 CREATE OR REPLACE VIEW pg_catalog.pg_cursors AS
-SELECT * FROM pg_cursor() WHERE name NOT IN ('', 'lazyrep:internal');
+SELECT name,
+  coalesce(convert_from(decode(substring(statement, '/\* lazyrep:stored ([0-9a-f]+) \*/$'), 'hex'), 'UTF8'), statement)
+    COLLATE "default" AS statement,
+  is_holdable, is_binary, is_scrollable, creation_time
+FROM pg_cursor() WHERE name NOT IN ('', 'lazyrep:internal');
 
 -- Statement analysis ----------------------------------------------------------------------------
 
