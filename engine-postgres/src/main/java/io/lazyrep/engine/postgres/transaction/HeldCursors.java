@@ -66,6 +66,7 @@ final class HeldCursors {
   private final Set<String> storedNames = new HashSet<>(0);
 
   private long fetchedRowCount;
+  private boolean isStoring;
 
   HeldCursors(BackendConnection connection) {
     this.connection = connection;
@@ -78,7 +79,16 @@ final class HeldCursors {
 
   /** Must follow the extraction. It fails with the error of a query. */
   CompletableFuture<Void> storeNewCursors(ReplicatedDatabase database) {
-    // The query of one cursor can declare or close another.
+    isStoring = true;
+    return storeRemainingCursors(database).thenRun(() -> isStoring = false);
+  }
+
+  boolean isStoring() {
+    return isStoring;
+  }
+
+  /** The query of one cursor can declare or close another. */
+  private CompletableFuture<Void> storeRemainingCursors(ReplicatedDatabase database) {
     return connection
         .query(LIST_NEW_CURSORS)
         .thenCompose(
@@ -90,7 +100,7 @@ final class HeldCursors {
                     .map(
                         name ->
                             storeCursor(name, database)
-                                .thenCompose(stored -> storeNewCursors(database)))
+                                .thenCompose(stored -> storeRemainingCursors(database)))
                     .orElseGet(() -> CompletableFuture.completedFuture(null)));
   }
 

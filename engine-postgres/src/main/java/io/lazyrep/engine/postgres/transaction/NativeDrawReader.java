@@ -24,7 +24,8 @@ final class NativeDrawReader {
 
   /** Returns null if the backend has reported each draw that anything can have observed. */
   static @Nullable CompletableFuture<Void> readPositions(
-      TransactionCalls calls, BackendConnection connection, OperationWriter writer) {
+      TransactionCalls calls, BackendConnection connection, RunExecutor executor) {
+    OperationWriter writer = executor.getWriter();
     List<String> sequenceOids = calls.listSharedNativeSequences();
     boolean hasFailed = connection.getTransactionStatus() == 'E';
     // Without an error or a client's code, a value can be observed only after the row trigger.
@@ -36,7 +37,11 @@ final class NativeDrawReader {
       return connection.query(REPORT_VALUES, oidArray).thenRun(() -> {});
     }
     // currval survives a rollback, but a failed transaction cannot read it.
-    String recoveryCommand = writer.getSavepointStack().findRecoveryCommand();
+    RunSavepoint savepoint = executor.getSavepoint();
+    String recoveryCommand =
+        savepoint != null && savepoint.isDefined()
+            ? "ROLLBACK TO " + RunSavepoint.NAME
+            : writer.getSavepointStack().findRecoveryCommand();
     if (recoveryCommand == null) {
       calls.discardNativeLeases();
       return null;

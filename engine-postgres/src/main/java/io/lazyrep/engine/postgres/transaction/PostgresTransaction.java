@@ -317,18 +317,22 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
   @Override
   public void cancel() {
     isCancelRequested = true;
-    TransactionCapture capture = findCapture();
     if (suspension != null) {
       suspension.cancel();
       reporter.reportAbort(new Outcome.Aborted(ExecutionErrors.CANCELED), getSnapshotVersion());
     } else if (state == TransactionState.ACQUIRING
-        || (state == TransactionState.FINISHING && capture != null && capture.isLarge())) {
+        || (state == TransactionState.FINISHING && hasLongFinish())) {
       abortWith(ExecutionErrors.CANCELED);
     } else if (state == TransactionState.RUNNING) {
       getBackend().startCancelling();
     } else if (state == TransactionState.COMMITTING) {
       cancelCommit(ExecutionErrors.CANCELED);
     }
+  }
+
+  private boolean hasLongFinish() {
+    TransactionCapture capture = findCapture();
+    return (capture != null && capture.isLarge()) || getWriter().getHeldCursors().isStoring();
   }
 
   @Override

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  * {@link TableClosure} can be undone and repeated, while its transaction keeps its earlier locks.
  */
 final class RunSavepoint {
-  private static final String NAME = "\"lazyrep:run\"";
+  static final String NAME = "\"lazyrep:run\"";
 
   /** These neither use the client's savepoints nor move a cursor. */
   private static final Set<StatementKind> REPEATABLE_KINDS =

@@ -83,7 +83,7 @@ final class RunVerifier {
       return null;
     }
     areDrawsChecked = true;
-    return NativeDrawReader.readPositions(calls, connection, writer);
+    return NativeDrawReader.readPositions(calls, connection, executor);
   }
 
   private @Nullable CompletableFuture<Void> startSnapshotCheck() {

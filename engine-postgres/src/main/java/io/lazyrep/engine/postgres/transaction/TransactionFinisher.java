@@ -277,22 +277,16 @@ final class TransactionFinisher {
     }
   }
 
-  /** Must precede a submission. The client can cancel the queries, as it can during COMMIT. */
+  /** Must precede a submission. */
   private void storeHeldCursors(Runnable continuation) {
     if (!mayHaveUnstoredCursors) {
       continuation.run();
       return;
     }
     mayHaveUnstoredCursors = false;
-    transaction.changeState(TransactionState.RUNNING);
     transaction.continueAfter(
         writer.getHeldCursors().storeNewCursors(services.getDatabase()),
-        stored -> {
-          transaction.changeState(TransactionState.FINISHING);
-          CompletableFuture<Void> signalsEnded = new CompletableFuture<>();
-          backend.stopCancelling(() -> signalsEnded.complete(null));
-          transaction.continueAfter(signalsEnded, ended -> continuation.run());
-        });
+        stored -> continuation.run());
   }
 
   /**
