@@ -1,18 +1,16 @@
-"""A waiter at READ COMMITTED gets 40001 behind a holder that has not changed what it locked.
+"""A waiter at READ COMMITTED must not get 40001 behind a holder that has not changed what it locked.
 
 Promise: READ COMMITTED waits for a lock, and then continues.
 Trigger: the holder of a table lock creates another table, and its waiter has read now(). Or the holder of a row lock
   becomes READ ONLY, and a routine waits in a later statement.
 Expected: both waiters commit, as on one server.
-Actual: both get 40001.
-Cause: such a holder is rolled back and applied, and the waiter reads in between.
+Former cause: such a holder is rolled back and applied, and its waiters were aborted.
 """
 
 import concurrent.futures
 
 import pytest
 
-from support.known_issues import known_issue
 from support.sql import execute, retry_transaction, try_execute
 from support.waiting import wait_for_result
 
@@ -44,8 +42,6 @@ def run_waiter(cluster, holder_statements, waiter_sql):
     return future.result()[1] or commit_error
 
 
-@known_issue(r"SQLSTATEs behind the row lock and the table lock: \[(None|'40001'), (None|'40001')\]",
-             race="the order of the sessions is not forced")
 @pytest.mark.cluster(replicas=1, dispatchers=1)
 def test_lock_waiter_aborted_after_early_release(cluster):
     cases = [

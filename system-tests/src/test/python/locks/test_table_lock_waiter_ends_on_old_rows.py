@@ -14,7 +14,7 @@ import pytest
 
 from support.lock_release import NO_EARLY_APPLY_SETTINGS, start_waiting_statement
 from support.processes import find_applier_pid, pause_process
-from support.sql import RETRYABLE_SQLSTATES, call_with_retry, execute
+from support.sql import call_with_retry, execute
 
 MAX_PAUSE_SECONDS = 3
 
@@ -37,4 +37,4 @@ def run_waiter(cluster):
 def test_table_lock_waiter_ends_on_old_rows(cluster):
     cluster.retry_transaction("CREATE TABLE holds (seat int PRIMARY KEY)")
     _, sqlstate = call_with_retry(lambda: run_waiter(cluster))
-    assert sqlstate in (None, *RETRYABLE_SQLSTATES), f"SQLSTATE of the insertion of the deleted key: {sqlstate}"
+    assert sqlstate is None, f"SQLSTATE of the insertion of the deleted key: {sqlstate}"
