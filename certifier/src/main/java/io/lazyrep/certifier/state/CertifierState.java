@@ -125,7 +125,7 @@ public final class CertifierState {
       leases.nameHome(clientId, name);
       return leases.createResult(clientId, position.version());
     } else if (command instanceof Command.SetLease set) {
-      leases.setLease(set);
+      leases.setLease(set, position.version());
       return leases.createResult(clientId, position.version());
     } else if (command instanceof Command.Abort abort) {
       return createResult(abortTransaction(abort));
@@ -426,7 +426,7 @@ public final class CertifierState {
             knownVersion,
             position.version(),
             scopes.listChanges(Math.max(knownVersion, sentVersion), position.version()))
-        .withLease(leases.getLease());
+        .withLease(leases.getLease(), leases.listGrantsSince(knownVersion));
   }
 
   /** Returns those of {@code checkedLocks} that are not held. */

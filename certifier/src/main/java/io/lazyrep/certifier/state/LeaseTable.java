@@ -6,6 +6,7 @@ import io.lazyrep.core.certification.message.Verdict.Aborted;
 import io.lazyrep.core.certification.message.Verdict.Cause;
 import io.lazyrep.core.lease.HomeOrigin;
 import io.lazyrep.core.lease.Lease;
+import io.lazyrep.core.lease.LeaseGrant;
 import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.core.writeset.TableAccess;
@@ -21,8 +22,8 @@ final class LeaseTable {
    * @param ownerId the client that has started the epoch
    * @param changeNumber that of the epoch's last {@link Command.SetLease}
    */
-  record Image(Lease lease, long ownerId, long changeNumber) {
-    static final Image EMPTY = new Image(Lease.NONE, 0, 0);
+  record Image(Lease lease, long ownerId, long changeNumber, GrantHistory history) {
+    static final Image EMPTY = new Image(Lease.NONE, 0, 0, GrantHistory.EMPTY);
   }
 
   private final LargeTransactions largeTransactions;
@@ -38,11 +39,11 @@ final class LeaseTable {
     if (lease.epoch() == command.previousEpoch()) {
       Lease next =
           new Lease(lease.epoch() + 1, command.replicaId(), lease.tables(), lease.briefTables());
-      state = new Image(next, clientId, 0);
+      state = new Image(next, clientId, 0, state.history());
     }
   }
 
-  void setLease(Command.SetLease command) {
+  void setLease(Command.SetLease command, long committedVersion) {
     Lease lease = state.lease();
     if (lease.epoch() != command.epoch() || command.number() <= state.changeNumber()) {
       return;
@@ -58,7 +59,9 @@ final class LeaseTable {
     Lease next =
         new Lease(
             lease.epoch(), lease.homeId(), tables, command.briefTables().filter(tables::contains));
-    state = new Image(next, state.ownerId(), command.number());
+    TableSet addedTables = tables.filter(table -> !lease.tables().contains(table));
+    GrantHistory history = state.history().addGrant(committedVersion, lease.homeId(), addedTables);
+    state = new Image(next, state.ownerId(), command.number(), history);
   }
 
   CommandResult createResult(long clientId, long committedVersion) {
@@ -75,7 +78,10 @@ final class LeaseTable {
           ? null
           : new Aborted(Cause.EPOCH_ENDED, committedVersion, "", 0);
     }
-    if (lease.epoch() == 0 || InjectedFault.ACCEPT_FOREIGN_WRITESET.isEnabled()) {
+    // Nobody relies on a native lock, and a later grant follows a schema change in the log.
+    if (lease.tables().isEmpty()
+        || lease.homeId().isEmpty()
+        || InjectedFault.ACCEPT_FOREIGN_WRITESET.isEnabled()) {
       return null;
     }
     for (TableAccess access : writeset.tables()) {
@@ -127,6 +133,10 @@ final class LeaseTable {
 
   Lease getLease() {
     return state.lease();
+  }
+
+  List<LeaseGrant> listGrantsSince(long knownVersion) {
+    return state.history().listGrantsSince(knownVersion);
   }
 
   Image exportImage() {

@@ -11,6 +11,7 @@ import io.lazyrep.core.certification.message.WritesetCommand;
 import io.lazyrep.core.codec.Codec;
 import io.lazyrep.core.lease.HomeOrigin;
 import io.lazyrep.core.lease.Lease;
+import io.lazyrep.core.lease.LeaseGrant;
 import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.TableAccess.Mode;
@@ -60,6 +61,36 @@ class LeaseTableTest {
     apply(OTHER_CLIENT, new Command.NameHome("replica-2", 1));
     assertThat(setLease(1, 3, TableSet.NONE)).isEqualTo(SEATS);
     assertThat(setLease(2, 1, TableSet.NONE)).isEqualTo(TableSet.NONE);
+  }
+
+  @Test
+  void reportsAReleasedGrantUntilTheRequesterKnowsALaterVersion() {
+    setLease(1, 1, SEATS);
+    setLease(1, 2, TableSet.NONE);
+    setLease(1, 3, SEATS);
+    setLease(1, 4, TableSet.NONE);
+    assertThat(findCause(createCertify("s.fans", Mode.WRITE), null)).isNull();
+
+    assertThat(state.createBarrier(0).grants())
+        .containsExactly(new LeaseGrant(2, 0, "replica-1", SEATS));
+    assertThat(state.createBarrier(1).grants()).isEmpty();
+  }
+
+  @Test
+  void reportsForgottenGrantsAsOneOfAllTables() {
+    for (int number = 1; number <= GrantHistory.MAX_GRANT_COUNT + 2; number++) {
+      setLease(1, number, TableSet.of("s.table_" + number));
+    }
+
+    assertThat(state.createBarrier(0).grants())
+        .hasSize(GrantHistory.MAX_GRANT_COUNT)
+        .startsWith(new LeaseGrant(3, 0, "", TableSet.ALL));
+  }
+
+  @Test
+  void acceptsAForeignSchemaChangeWhileNoTableIsLeased() {
+    Writeset migration = new Writeset(0, true, List.of(), List.of(), new byte[1]);
+    assertThat(findCause(createCertify(migration), null)).isNull();
   }
 
   @Test

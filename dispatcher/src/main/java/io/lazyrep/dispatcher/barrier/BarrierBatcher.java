@@ -2,6 +2,7 @@ package io.lazyrep.dispatcher.barrier;
 
 import io.lazyrep.core.certification.message.Barrier;
 import io.lazyrep.core.lease.Lease;
+import io.lazyrep.core.lease.LeaseGrant;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.core.runtime.Scheduler;
@@ -11,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,9 +64,12 @@ public final class BarrierBatcher {
   private final MedianLatency roundTrip = new MedianLatency();
   private final Deque<Round> openRounds = new ArrayDeque<>();
   private long lastAnswerNanos;
+  private long lastAnsweredSendNanos;
   private Lease lease = Lease.NONE;
   private long leaseRound;
   private Runnable leaseListener = () -> {};
+  private long lastGrantNumber;
+  private Consumer<LeaseGrant> grantListener = grant -> {};
   private final CommitRates rates = new CommitRates();
 
   public BarrierBatcher(
@@ -138,6 +143,25 @@ public final class BarrierBatcher {
     leaseListener = listener;
   }
 
+  /** {@code listener} gets each grant once, before the callers of the round that reports it. */
+  public void setGrantListener(Consumer<LeaseGrant> listener) {
+    grantListener = listener;
+  }
+
+  /** Returns the time since the sending of the latest round that has been answered. */
+  public long getAgeNanos() {
+    return scheduler.getNanoTime() - lastAnsweredSendNanos;
+  }
+
+  private void reportGrants(List<LeaseGrant> grants) {
+    for (LeaseGrant grant : grants) {
+      if (grant.number() > lastGrantNumber) {
+        lastGrantNumber = grant.number();
+        grantListener.accept(grant);
+      }
+    }
+  }
+
   /** A later round can have read an older state, but an epoch never falls. */
   private void updateLease(long roundNumber, Lease reported) {
     if (reported.epoch() > lease.epoch()
@@ -170,10 +194,12 @@ public final class BarrierBatcher {
 
   private void onBarrier(long roundNumber, long sendNanos, Barrier barrier) {
     lastAnswerNanos = scheduler.getNanoTime();
+    lastAnsweredSendNanos = sendNanos;
     roundTrip.addSample(lastAnswerNanos - sendNanos);
     versions.merge(barrier);
     rates.addBarrier(barrier, lastAnswerNanos);
     history.addSample(barrier.committedVersion(), lastAnswerNanos);
+    reportGrants(barrier.grants());
     updateLease(roundNumber, barrier.lease());
     while (!openRounds.isEmpty() && openRounds.getFirst().number <= roundNumber) {
       releaseWaiters(openRounds.removeFirst());

@@ -4,6 +4,7 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.lease.Lease;
+import io.lazyrep.core.lease.LeaseGrant;
 import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.core.writeset.ReadLocks;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * drain those elsewhere. No replay then follows, and the client's next message gets 40001.
  */
 final class HeldLocks implements LeaseTracker.Holder {
+  /** A busy dispatcher always has a newer barrier, so its commits wait for none. */
+  private static final long MAX_COMMIT_BARRIER_AGE_NANOS = 50_000_000;
+
   private final ClusterAccess cluster;
   private final LeaseTracker leases;
   private final SessionContext session;
@@ -62,6 +66,11 @@ final class HeldLocks implements LeaseTracker.Holder {
 
   boolean mayHoldLocks() {
     return !heldTables.isEmpty();
+  }
+
+  /** Whether a barrier must precede its commit, which the certifier checks only for conflicts. */
+  boolean mayHaveMissedGrant() {
+    return mayHoldLocks() && cluster.barriers().getAgeNanos() > MAX_COMMIT_BARRIER_AGE_NANOS;
   }
 
   /** Whether a drain of {@code tables} waits for it. A read lock's drain waits only for writers. */
@@ -188,9 +197,23 @@ final class HeldLocks implements LeaseTracker.Holder {
       if (attempt.getEpoch() < lease.epoch()) {
         recordLoss(ClusterErrors.HOME_CHANGED);
       }
-    } else if (heldTables.overlaps(lease.tables())
+    } else {
+      checkForeignLease(lease.homeId(), lease.tables());
+    }
+  }
+
+  @Override
+  public void onGrant(LeaseGrant grant) {
+    if (mayHoldLocks() && !transaction.awaitsReplay() && !transaction.getAttempt().isUnderLease()) {
+      checkForeignLease(grant.homeId(), grant.tables());
+    }
+  }
+
+  private void checkForeignLease(String homeId, TableSet tables) {
+    Attempt attempt = transaction.getAttempt();
+    if (heldTables.overlaps(tables)
         && !attempt.hasEnded()
-        && !attempt.getReplica().getId().equals(lease.homeId())) {
+        && !attempt.getReplica().getId().equals(homeId)) {
       onDrainTimeout();
     }
   }

@@ -3,6 +3,7 @@ package io.lazyrep.dispatcher.routing;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
 import io.lazyrep.core.lease.Lease;
+import io.lazyrep.core.lease.LeaseGrant;
 import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.InjectedFault;
@@ -35,6 +36,9 @@ public final class LeaseTracker {
 
     /** The home leases tables for which {@link #holdsLocksAway} holds, without waiting for it. */
     void onDrainTimeout();
+
+    /** Follows each grant, also one whose drain or whole lease the loop has missed. */
+    void onGrant(LeaseGrant grant);
 
     /** Precedes the abort of the attempts of earlier epochs. */
     void onLeaseChange(Lease lease);
@@ -71,6 +75,8 @@ public final class LeaseTracker {
     this.barriers = barriers;
     drains = new Drains(loop.scheduler(), barriers, holders);
     barriers.setLeaseListener(this::onLeaseChange);
+    barriers.setGrantListener(
+        grant -> List.copyOf(holders).forEach(holder -> holder.onGrant(grant)));
     replicas.setDrains(drains);
   }
 

@@ -12,6 +12,7 @@ import io.lazyrep.core.certification.message.SkippedVersions;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.lease.HomeOrigin;
 import io.lazyrep.core.lease.Lease;
+import io.lazyrep.core.lease.LeaseGrant;
 import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
@@ -48,6 +49,7 @@ final class FakeCertifier implements CertifierClient {
   private final Map<SessionId, LockName> waits = new HashMap<>();
   private final List<BiConsumer<Long, List<Notification>>> listeners = new ArrayList<>();
 
+  private final List<LeaseGrant> grants = new ArrayList<>();
   private long pauseEndNanos = Long.MIN_VALUE;
   final List<TransactionId> submittedIds = new ArrayList<>();
   long committedVersion;
@@ -96,6 +98,8 @@ final class FakeCertifier implements CertifierClient {
   }
 
   void setLeasedTables(TableSet tables, TableSet briefTables) {
+    TableSet addedTables = tables.filter(table -> !lease.tables().contains(table));
+    grants.add(new LeaseGrant(grants.size() + 1, committedVersion, lease.homeId(), addedTables));
     lease = new Lease(lease.epoch(), lease.homeId(), tables, briefTables);
   }
 
@@ -127,7 +131,7 @@ final class FakeCertifier implements CertifierClient {
     return answer(
         () ->
             new Barrier(committedVersion, schemaVersion, Map.copyOf(tableVersions))
-                .withLease(lease),
+                .withLease(lease, List.copyOf(grants)),
         callback);
   }
 

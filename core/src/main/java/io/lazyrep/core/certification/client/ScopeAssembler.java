@@ -45,7 +45,8 @@ final class ScopeAssembler {
         answer.schemaVersion(),
         answer.tableVersions(),
         scopes,
-        answer.lease());
+        answer.lease(),
+        answer.grants());
   }
 
   private static ScopeChanges joinChanges(ScopeChanges earlier, ScopeChanges later) {

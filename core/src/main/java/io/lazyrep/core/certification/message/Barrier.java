@@ -1,8 +1,10 @@
 package io.lazyrep.core.certification.message;
 
 import io.lazyrep.core.lease.Lease;
+import io.lazyrep.core.lease.LeaseGrant;
 import io.lazyrep.core.scope.ScopeChanges;
 import io.lazyrep.core.writeset.Definitions;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -11,20 +13,22 @@ import java.util.Map;
  * @param schemaVersion the version of the last schema change that was not confined
  * @param tableVersions every table whose version exceeds both the request's {@code knownVersion}
  *     and {@code schemaVersion}
+ * @param grants those that were logged at {@code knownVersion} or later, oldest first
  */
 public record Barrier(
     long committedVersion,
     long schemaVersion,
     Map<String, Long> tableVersions,
     ScopeChanges scopes,
-    Lease lease) {
+    Lease lease,
+    List<LeaseGrant> grants) {
   /** Creates a barrier without a home replica. */
   public Barrier(
       long committedVersion,
       long schemaVersion,
       Map<String, Long> tableVersions,
       ScopeChanges scopes) {
-    this(committedVersion, schemaVersion, tableVersions, scopes, Lease.NONE);
+    this(committedVersion, schemaVersion, tableVersions, scopes, Lease.NONE, List.of());
   }
 
   /** Creates a barrier that tells nothing about scopes. */
@@ -36,8 +40,8 @@ public record Barrier(
         new ScopeChanges(committedVersion, new long[0]));
   }
 
-  public Barrier withLease(Lease newLease) {
-    return new Barrier(committedVersion, schemaVersion, tableVersions, scopes, newLease);
+  public Barrier withLease(Lease newLease, List<LeaseGrant> newGrants) {
+    return new Barrier(committedVersion, schemaVersion, tableVersions, scopes, newLease, newGrants);
   }
 
   /** Includes a confined change if it is newer than the request's {@code knownVersion}. */
