@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
-/** Locks of one replica protect nothing from the writesets of another, or after its failure. */
+/** The locks of a transaction at home last until its rows are visible there. */
 class CommitInPlaceTest {
   @RegisterExtension
   static final SharedClusters CLUSTERS =
@@ -48,7 +48,7 @@ class CommitInPlaceTest {
         "INSERT INTO events VALUES (1, 0)");
   }
 
-  /** The applier passes the first transaction without a wait, and a later statement sees that. */
+  /** The applier takes no lock for these keys, so the second transaction must run at home. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -59,17 +59,19 @@ class CommitInPlaceTest {
           UPDATE events SET sold_count = 1          | SELECT id FROM events FOR UPDATE
           SELECT id FROM events OFFSET 0 FOR UPDATE | SELECT id FROM events FOR SHARE
           """)
-  void keyThatTheApplierDoesNotLockStillConflicts(String heldStatement, String otherStatement)
+  void sessionOfAnotherReplicaWaitsForTheKeysOfAHolder(String heldStatement, String otherStatement)
       throws SQLException {
     try (Connection holder = connectTo("replica-1");
         Connection other = connectTo("replica-2")) {
       Sql.execute(holder, "BEGIN ISOLATION LEVEL READ COMMITTED");
       Sql.execute(holder, heldStatement);
-      Sql.execute(other, "BEGIN; " + otherStatement + "; INSERT INTO visits VALUES (1); COMMIT");
-      assertThat(Sql.queryValue(holder, "SELECT count(*) FROM visits")).isEqualTo("1");
-      Sql.execute(holder, "INSERT INTO visits VALUES (2)");
+      Sql.execute(other, "SET lock_timeout = 100");
+      Sql.assertFails(
+          other, "BEGIN; " + otherStatement + "; INSERT INTO visits VALUES (1); COMMIT", "55P03");
+      Sql.execute(other, "ROLLBACK");
 
-      Sql.assertFails(holder, "COMMIT", "40001");
+      Sql.execute(holder, "INSERT INTO visits VALUES (2); COMMIT");
+      assertThat(Sql.queryColumn(other, "TABLE visits")).containsExactly("2");
     }
   }
 

@@ -443,16 +443,18 @@ class RowLocksTest {
 
   /** The applier does not lock a table that a writeset has only locked. */
   @Test
-  void aTableLockAtHomeConflictsWithALockOnAnotherReplica() throws SQLException {
+  void aTableLockExcludesASessionThatSelectsAnotherReplica() throws SQLException {
     String lock = "LOCK TABLE stock IN EXCLUSIVE MODE";
     cluster.execute("DROP TABLE IF EXISTS tickets", "CREATE TABLE tickets (id int)");
     Sql.queryValue(first, "SELECT count(*) FROM tickets");
     executeEach(first, BEGIN_READ_COMMITTED, lock, "SELECT count(*) FROM tickets");
     boolean isOnFirst = Sql.queryValue(first, "SHOW lazyrep.last_replica").equals("replica-1");
     executeEach(second, "SET lazyrep.replica = 'replica-" + (isOnFirst ? 2 : 1) + "'");
-    executeEach(second, "BEGIN", lock, "INSERT INTO tickets VALUES (1)", "COMMIT");
+    Sql.assertFails(second, "BEGIN; " + lock + " NOWAIT", "55P03");
 
-    Sql.assertFails(first, "INSERT INTO tickets VALUES (2); COMMIT", "40001");
+    Sql.execute(first, "INSERT INTO tickets VALUES (2); COMMIT");
+    executeEach(second, "ROLLBACK", "BEGIN", lock);
+    assertThat(Sql.queryColumn(second, "TABLE tickets")).containsExactly("2");
   }
 
   /** A new reference locks its parent row, and does not raise the version of the parent table. */
