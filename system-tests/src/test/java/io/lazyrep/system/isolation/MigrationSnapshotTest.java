@@ -259,34 +259,42 @@ class MigrationSnapshotTest {
     assertThat(queryColumn(writer, "TABLE venues")).isEmpty();
   }
 
-  @Test
-  void aSchemaChangeDoesNotWaitForeverForAnIdleWriter() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"ALTER TABLE prices ADD cents int", "DROP INDEX prices_euros"})
+  void aSchemaChangeWaitsForAnIdleWriterAtHome(String statement) throws Exception {
     createTables(EngineKind.POSTGRES);
-    try (Connection idleWriter = connectThrough(1)) {
+    execute(writer, "CREATE INDEX prices_euros ON prices (euros)");
+    String blockerQuery =
+        "SELECT cardinality(pg_blocking_pids(%s))"
+            .formatted(queryValue(migration, "SELECT pg_backend_pid()"));
+    try (Connection idleWriter = cluster.connect()) {
+      execute(idleWriter, "SET lazyrep.replica = '" + cluster.getStatus().lease().homeId() + "'");
       execute(idleWriter, "BEGIN; INSERT INTO prices VALUES (2, 2)");
       FutureTask<Boolean> ddl =
-          new FutureTask<>(
-              () -> migration.createStatement().execute("ALTER TABLE prices ADD cents int"));
+          new FutureTask<>(() -> migration.createStatement().execute(statement));
       new Thread(ddl).start();
+      while (queryValue(writer, blockerQuery).equals("0")) {
+        assertThat(ddl).isNotDone();
+      }
+
+      execute(idleWriter, "COMMIT");
+
       ddl.get(1, TimeUnit.MINUTES);
-      insertPrice(3);
-      assertFails(idleWriter, "COMMIT", "40001");
+      assertThat(queryColumn(writer, "SELECT id FROM prices")).containsExactlyInAnyOrder("1", "2");
     }
   }
 
   @Test
-  void dropIndexDoesNotWaitForeverForAnIdleWriter() throws Exception {
+  void aLocalTimeoutBeforeATableLockTakesNoSnapshot() throws SQLException {
     createTables(EngineKind.POSTGRES);
-    execute(writer, "CREATE INDEX prices_euros ON prices (euros)");
-    try (Connection idleWriter = connectThrough(1)) {
-      execute(idleWriter, "BEGIN; INSERT INTO prices VALUES (2, 2)");
-      FutureTask<Boolean> ddl =
-          new FutureTask<>(() -> migration.createStatement().execute("DROP INDEX prices_euros"));
-      new Thread(ddl).start();
-      ddl.get(1, TimeUnit.MINUTES);
-      insertPrice(3);
-      assertFails(idleWriter, "COMMIT", "40001");
-    }
+    execute(migration, "BEGIN; SET LOCAL lock_timeout = '9s'; LOCK venues");
+    insertPrice(2);
+
+    assertThat(queryColumn(migration, "SELECT id FROM prices")).hasSize(2);
+
+    execute(migration, "SAVEPOINT s; DO 'BEGIN SET statement_timeout = 8000; END'; COMMIT");
+    assertThat(queryValue(migration, "SHOW lock_timeout")).isEqualTo("0");
+    assertThat(queryValue(migration, "SHOW statement_timeout")).isEqualTo("8s");
   }
 
   private void createTables(EngineKind engine) throws SQLException {

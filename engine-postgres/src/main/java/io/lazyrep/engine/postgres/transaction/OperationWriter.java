@@ -438,6 +438,9 @@ public final class OperationWriter {
     } else if (profile != null && profile.readsStandardInput()) {
       beginCopy(index, portal, profile);
     } else if (profile != null && profile.kind() == StatementKind.SAVEPOINT) {
+      if (effects.hasSessionEffects()) {
+        effects.getSettingTracker().writeDeferredRecords();
+      }
       savepoints.writeNextNumber(createHiddenHandler(index));
     } else if (profile != null
         && profile.settingChange() != null
@@ -499,6 +502,9 @@ public final class OperationWriter {
         captureMode.afterResetAll(createHiddenHandler(index));
       }
     } else if (profile.kind() == StatementKind.ROLLBACK_TO) {
+      if (effects.hasSessionEffects()) {
+        effects.getSettingTracker().discardDeferredRecords();
+      }
       afterRollbackToSavepoint(index);
     } else if (profile.kind() == StatementKind.DECLARE) {
       BinaryCursors.recordDeclaration(profile.statement().text(), variables, index);

@@ -22,6 +22,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,12 +63,28 @@ public final class SettingTracker {
       "SELECT pg_catalog.lazyrep_set_config(pg_catalog.convert_from($1, 'UTF8'),"
           + " pg_catalog.convert_from($2, 'UTF8'), $3)";
 
+  /** Built-in parameters whose journal entry matters only once a routine can assign them too. */
+  private static final Set<String> DEFERRABLE_NAMES =
+      Set.of(
+          "lock_timeout",
+          "statement_timeout",
+          "transaction_timeout",
+          IDLE_TIMEOUT,
+          "search_path",
+          "work_mem",
+          "maintenance_work_mem");
+
   private final SessionState state;
   private final SessionVariables variables;
   private final PooledBackend backend;
 
   /** The parameters that a routine may assign with {@code SET}, and their earlier values. */
   private final Map<String, CompletableFuture<QueryResult>> baselines = new HashMap<>();
+
+  /**
+   * The SET LOCAL commands without a journal entry. Its query would take the snapshot before LOCK.
+   */
+  private final Set<String> deferredNames = new LinkedHashSet<>();
 
   private final Set<String> nestedLocalNames = new HashSet<>();
 
@@ -139,6 +156,10 @@ public final class SettingTracker {
 
   /** Prepares for a statement that is not known to be safe. */
   public void beforeStatement(StatementProfile profile, RoutineFacts currentRoutines) {
+    SettingChange change = profile.settingChange();
+    if (profile.kind() != StatementKind.LOCK && (change == null || !isDeferrable(change))) {
+      writeDeferredRecords();
+    }
     watchNestedChanges(profile.effects());
     mayCreateTable |=
         profile.kind() == StatementKind.DDL || profile.kind() == StatementKind.PROCEDURAL;
@@ -155,6 +176,29 @@ public final class SettingTracker {
       watchNestedChanges(currentRoutines.effects());
       watchNestedChanges(backend.code.privateEffects);
     }
+  }
+
+  private boolean isDeferrable(SettingChange change) {
+    return routines == null
+        && change.isLocal()
+        && !change.isReset()
+        && DEFERRABLE_NAMES.contains(change.name())
+        && !deferredNames.contains(change.name());
+  }
+
+  /** Must precede SAVEPOINT, because a rollback must undo an entry only together with its SET. */
+  void writeDeferredRecords() {
+    for (String name : deferredNames) {
+      backend.connection.enqueue(RECORD_SETTING, PooledBackend.toBytes(name), true, false);
+    }
+    deferredNames.clear();
+  }
+
+  /**
+   * Follows ROLLBACK TO, which has undone each command that {@link #writeDeferredRecords} lacks.
+   */
+  void discardDeferredRecords() {
+    deferredNames.clear();
   }
 
   private void watchNestedChanges(SessionEffects effects) {
@@ -249,6 +293,10 @@ public final class SettingTracker {
   /** Writes the statements that journal {@code change}, right behind its command. */
   public void writeRecord(SettingChange change, ReplyHandler handler) {
     if (ClientSettings.isTransient(change.name())) {
+      return;
+    } else if (isDeferrable(change)) {
+      deferredNames.add(change.name());
+      onAssignment(change.name());
       return;
     }
     boolean resetsAll = change.name().equals(SettingChange.ALL);
