@@ -413,9 +413,9 @@ public final class LeasePlacement implements HomePlacement {
     if (open != null && open.getReplica() == home) {
       return followsLease(earlier.merge(current))
           ? Need.REQUIRED
-          : current.isOpaque() ? Need.PRECAUTION : Need.NONE;
+          : mayLockInCode() ? Need.PRECAUTION : Need.NONE;
     } else if (open == null) {
-      boolean isFree = current.isOpaque() && home != null && home.isAlmostIdle();
+      boolean isFree = mayLockInCode() && home != null && home.isAlmostIdle();
       return followsLease(current) ? Need.REQUIRED : isFree ? Need.PRECAUTION : Need.NONE;
     }
     // One that the drain waits for ends sooner where it is.
@@ -431,6 +431,10 @@ public final class LeasePlacement implements HomePlacement {
    */
   private boolean isPossibleReader(Batch batch) {
     return current.isOpaque() && !batch.isUpdate() && !transaction.history.isBeforeSnapshot();
+  }
+
+  private boolean mayLockInCode() {
+    return current.isOpaque() && leases.hasRowLocks();
   }
 
   /** Whether the planned batch is known to write or lock a table that is leased. */

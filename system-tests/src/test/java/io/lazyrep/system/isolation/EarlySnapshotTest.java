@@ -72,7 +72,7 @@ class EarlySnapshotTest {
           INSERT INTO orders VALUES (7)          | INSERT INTO orders VALUES (7) ON CONFLICT DO NOTHING | 0
           INSERT INTO orders VALUES (7)          | UPDATE payments SET order_id = 7 WHERE code = 'k1' | 1
           INSERT INTO orders VALUES (7)          | UPDATE orders SET note = 1 WHERE id = 7            | 1
-          SELECT FROM orders FOR SHARE           | UPDATE orders SET note = 1 WHERE id = 2            | 1
+          INSERT INTO payments VALUES ('k7', 2)  | DELETE FROM orders WHERE id = 2                    | 23503
           """)
   void aLaterStatementHasTheResultOfAFreshSnapshot(
       String unappliedWrite, String statement, String expectedResult) throws Exception {
@@ -136,8 +136,7 @@ class EarlySnapshotTest {
             connection.rollback();
           });
       AutoCloseable hold = holdApply(cluster);
-      // A fixed replica keeps a row lock from homing its table, which would end early snapshots.
-      cluster.execute("SET lazyrep.replica = 'replica-1'", unappliedWrite);
+      cluster.execute(unappliedWrite);
       Sql.execute(connection, firstStatement);
       return runAndRelease(
           hold,

@@ -361,6 +361,8 @@ public final class TestCluster implements AutoCloseable {
 
   /** Stops apply before the next change of {@code table} ({@code schema.name}) until closed. */
   public AutoCloseable holdApply(String replicaId, String table) {
+    // The lease of earlier DDL ends after its reply, and a commit under it waits for the home.
+    waitUntil("no lease is brief", () -> !getStatus().lease().briefTables().contains(table));
     CompletableFuture<ReplicaAdminResponse> response = new CompletableFuture<>();
     CompletableFuture<Void> release = new CompletableFuture<>();
     getClient()
