@@ -73,9 +73,17 @@ public final class BlockingReactor implements AutoCloseable {
   }
 
   long fetchCommittedVersion() {
+    return fetchBarrier().committedVersion();
+  }
+
+  /** Tries once to leave the cluster without a home, so that the log accepts foreign DDL. */
+  void removeHome() {
+    waitForResult(submitCommand(new Command.NameHome("", fetchBarrier().lease().epoch())));
+  }
+
+  private Barrier fetchBarrier() {
     return waitForResult(
-            this.<Barrier>callQuorum(callback -> certifier.requestBarrier(0, callback)))
-        .committedVersion();
+        this.<Barrier>callQuorum(callback -> certifier.requestBarrier(0, callback)));
   }
 
   CompletableFuture<CommandResult> submitCommand(Command command) {

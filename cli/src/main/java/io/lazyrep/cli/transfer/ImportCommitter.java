@@ -208,7 +208,11 @@ final class ImportCommitter {
       } else if (cause == Verdict.Cause.SNAPSHOT_TOO_OLD && last.isLast()) {
         // Only the clients that this writeset admitted can have made the certifier forget it.
         return OptionalLong.of(last.snapshotVersion() + 1);
-      } else if (cause != Verdict.Cause.REFUSED && cause != Verdict.Cause.FENCED) {
+      } else if (cause == Verdict.Cause.LEASED) {
+        // A reader has taken a lock, which it loses.
+        loop.removeHome();
+        continue;
+      } else if (cause != Verdict.Cause.REFUSED) {
         throw createWriteFailure(cause);
       }
       System.out.println(

@@ -223,7 +223,8 @@ public sealed interface Command {
 
   /**
    * Starts the next epoch with {@code replicaId} as the home, if the current one is {@code
-   * previousEpoch}. The tables stay leased. Returns the {@link CommandResult.LeaseState}.
+   * previousEpoch}. The tables stay leased. Returns the {@link CommandResult.LeaseState}. With an
+   * empty {@code replicaId} there is no home, and the lease refuses no writeset.
    */
   @Tag(0x1e01)
   record NameHome(String replicaId, long previousEpoch) implements Command {}
