@@ -1,4 +1,4 @@
-# A row lock in a nested view or an uncommitted routine does not go home (open)
+# A row lock in a nested view or an uncommitted routine does not go home
 
 [Reasoned](bug-locks-with-wrong-analysis.md) by one model, and reproduced by another.
 
@@ -9,3 +9,6 @@
 | Cause | A probe knows only committed definitions, and finds a waiting clause only in an object that the statement names. |
 | Failed attempt | A prototype followed all names, and treated DDL whose body has `NOWAIT` or `SKIP LOCKED` as a lock. The script passed. But after `SELECT now()` the transaction cannot move, so the cursor and the mere `CREATE FUNCTION` got `40001` although nobody held the row. It was discarded. |
 | Test | `isolation_indirect_row_lock_stays_away_from_home.py`, an expected failure |
+
+**Fixed** under the lease. `CodeIndex` follows every locking clause and `LOCK TABLE` through all names, as the failed attempt did. A
+transaction that cannot move now gets an unused home handed over instead of `40001`.

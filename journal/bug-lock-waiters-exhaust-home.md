@@ -11,3 +11,6 @@ Found by a model that reviewed the known limits.
 | Not built | Aborting the newest such waiter when the pool is full. It would move the error from a transaction that has not started to one that has, and each new waiter would abort another. |
 | Cost (reasoned) | A suspended waiter loses its position in the lock queue, and is invisible to `pg_blocking_pids`. [Holders of advisory locks](bug-suspended-waiter-hides-deadlock.md) are spared. It can wait up to twice its `lock_timeout`. The server is polled every 50 ms while half of the pool is in use. |
 | Test | `guards_k18_lock_waiters_exhaust_home.py` |
+
+**Later fix.** The newest waiter in a later statement is aborted after all, but only when another transaction has used four fifths of its
+wait for a backend. That error replaces the one that was about to happen, and it goes to the contended row instead of to any writer.

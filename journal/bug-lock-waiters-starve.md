@@ -28,3 +28,7 @@ row committed 964 times, against 1,041 before, in single runs.
 
 **Tests.** `RowLocksTest.theWaiterForARowThatIsOnlyLockedSeesTheHoldersCommit` and `LockConflictsTest` replace the load script.
 `isolation_join_lock_waiter_always_loses.py` is an expected failure for a join.
+
+**Later fix.** A run with a locking clause whose keys are unknown now reads its locks from the WAL, if a commit has only locked a row
+since its snapshot. Later runs are checked too, but never lose as newcomers, because their replay can fail. A check by table needs no WAL,
+and was rejected: under load, the lockers of other rows would lose every run. `test_join_lock_waiter_always_loses.py` has five forms.

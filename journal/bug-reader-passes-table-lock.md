@@ -37,3 +37,6 @@ write of no row beside a lock in a mode that allows readers.
 
 **Tests.** `isolation_reader_passes_table_lock.py`, and in `ReadCommittedTest`, `writerConflictsWithTableLockThatItsReadHasPassed` and
 `tableLockConflictsWithWriterWhoseLeadingReadPrecedesIt`.
+
+**Under the lease.** A holder with DDL or `TRUNCATE` takes the read lock's name if it has leased that name or all tables. Without that
+condition, DDL would lose to every writer that has read the table. A write of no row references the table's own name.

@@ -11,3 +11,6 @@ an idle holder, and the later commit gets `40001`. At `READ COMMITTED` both comm
 double sales, and the bug causes only waits and errors.
 
 **Test.** `isolation_share_locks_exclude_each_other.py`, an expected failure.
+
+**Under the lease.** Both holders share the native lock at home. A leased table whose `LOCK TABLE` precedes the snapshot is recorded, but
+not certified. Treating `SHARE` as a weak lock was rejected, because a lock after the snapshot would then miss rows.

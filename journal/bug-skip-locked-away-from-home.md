@@ -34,3 +34,5 @@ and 144 before. It was discarded. These alternatives were only reasoned:
 rows now homes all tables, as does a statement whose probe finds a lock.
 
 **Test.** `RowLocksTest.nowaitAndSkipLockedSeeTheLocksAtHome`
+
+**Under the lease,** the [drain](drains.md) moves an idle plain writer home.
