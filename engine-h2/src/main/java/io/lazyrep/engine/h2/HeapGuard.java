@@ -21,6 +21,8 @@ final class HeapGuard {
   private static final double FULL_FRACTION = 0.7;
   private static final double COLLECTION_FRACTION = 0.8;
 
+  private static final int THROTTLE_MILLIS = 500;
+
   /** Forced collections take at most this share of the time while the heap stays full. */
   private static final int COLLECTION_TIME_DIVISOR = 20;
 
@@ -71,6 +73,9 @@ final class HeapGuard {
       return;
     }
     long startNanos = System.nanoTime();
+    // The collection is concurrent, and a statement could exhaust the rest of the heap meanwhile.
+    longTransactions.forEach(
+        transaction -> transaction.setThrottleMillis(hasGrown ? THROTTLE_MILLIS : 0));
     System.gc();
     long endNanos = System.nanoTime();
     fractionAfterCollection = getUsedFraction();
@@ -80,6 +85,7 @@ final class HeapGuard {
       interruptedTransactions.addAll(longTransactions);
       interruptedTransactions.forEach(transaction -> transaction.interrupt(OUT_OF_MEMORY));
     }
+    longTransactions.forEach(transaction -> transaction.setThrottleMillis(0));
     isFull = isOverLimit && (isFull || interruptedTransactions.isEmpty());
   }
 

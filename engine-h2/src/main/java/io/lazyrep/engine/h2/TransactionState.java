@@ -344,6 +344,13 @@ final class TransactionState implements FunctionContext {
     }
   }
 
+  /** Makes H2 sleep this long after each 50 ms of the running statement. 0 ends that. */
+  synchronized void setThrottleMillis(int sleepMillis) {
+    if (runningSession != null) {
+      runningSession.setThrottle(sleepMillis);
+    }
+  }
+
   synchronized void clearCancel() {
     interruption = null;
   }
@@ -366,6 +373,7 @@ final class TransactionState implements FunctionContext {
   private synchronized void setRunningSession(@Nullable SessionLocal session) {
     if (runningSession != null) {
       H2Internals.setDeadline(runningSession, 0);
+      runningSession.setThrottle(0);
     }
     runningSession = session;
     if (session != null) {

@@ -49,14 +49,30 @@ class EmbeddedEngineTest {
   }
 
   @Test
-  void abortsDdlWhoseTableChangedAfterItWasValidated() throws SQLException {
+  void abortsDdlThatHasValidatedOutdatedRows() throws SQLException {
     cluster.execute("CREATE TABLE codes (code text)", "INSERT INTO codes VALUES ('a')");
     try (Connection connection = cluster.connect(2)) {
       Sql.execute(connection, "BEGIN");
-      Sql.execute(connection, "CREATE UNIQUE INDEX ON codes (code)");
+      // The time prevents a replay on a later snapshot.
+      Sql.execute(connection, "SELECT now() FROM codes");
       cluster.execute("INSERT INTO codes VALUES ('a')");
-      Sql.assertFails(connection, "COMMIT", "40001");
+      Sql.assertFails(connection, "CREATE UNIQUE INDEX ON codes (code); COMMIT", "40001");
+      Sql.execute(connection, "ROLLBACK");
       Sql.assertFails(connection, "CREATE UNIQUE INDEX ON codes (code)", "23505");
+    }
+    cluster.assertReplicasIdentical();
+  }
+
+  @Test
+  void aWriterCannotPassDdlThatHasValidatedItsTable() throws Exception {
+    cluster.execute("CREATE TABLE gates (code text)", "INSERT INTO gates VALUES ('a')");
+    try (Connection migration = cluster.connect(2);
+        Connection writer = cluster.connect(1)) {
+      Sql.execute(writer, "BEGIN; INSERT INTO gates VALUES ('a'); SET LOCAL lock_timeout = 50");
+      Sql.execute(migration, "BEGIN; CREATE UNIQUE INDEX ON gates (code)");
+      assertThat(Sql.startStatement(writer, "COMMIT").get()).isIn("55P03", "40001");
+      Sql.execute(migration, "COMMIT");
+      Sql.assertFails(writer, "INSERT INTO gates VALUES ('a')", "23505");
     }
     cluster.assertReplicasIdentical();
   }
