@@ -1,7 +1,6 @@
 package io.lazyrep.core.execution;
 
 import io.lazyrep.core.certification.message.SessionId;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +12,6 @@ import org.jspecify.annotations.Nullable;
  *     with {@link Outcome.SessionLost} if that state no longer exists
  * @param isReadCommitted whether each statement takes its own snapshot. Each later Run then has its
  *     own required version. The embedded engine ignores it.
- * @param isAtHome whether the transaction keeps its locks after it has returned a writeset, and
- *     commits in place when the stream reaches that. The embedded engine ignores it.
- * @param readVersions at READ COMMITTED, the version at which the transaction has first read each
- *     table before this attempt, on any replica. {@code Homing.ALL_TABLES} stands for every table.
  * @param hasAdvisoryLocks whether the session already holds one, so that others can wait for it
  * @param addresses null unless the transaction belongs to one client with a TCP connection
  */
@@ -29,8 +24,6 @@ public record TransactionStart(
     boolean isPinned,
     Mode mode,
     boolean isReadCommitted,
-    boolean isAtHome,
-    Map<String, Long> readVersions,
     boolean hasAdvisoryLocks,
     @Nullable SocketAddresses addresses) {
 
@@ -53,8 +46,6 @@ public record TransactionStart(
         mode,
         false,
         false,
-        Map.of(),
-        false,
         null);
   }
 
@@ -68,8 +59,6 @@ public record TransactionStart(
         isPinned,
         mode,
         isReadCommitted,
-        isAtHome,
-        readVersions,
         hasAdvisoryLocks,
         addresses);
   }

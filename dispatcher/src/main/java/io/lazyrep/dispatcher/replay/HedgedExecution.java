@@ -15,7 +15,6 @@ import io.lazyrep.dispatcher.statement.TrackedSetting;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -331,8 +330,6 @@ public final class HedgedExecution implements Attempt.Listener {
             session.getPinnedReplica() != null,
             transaction.contention.getMode(),
             transaction.runsAtReadCommitted(),
-            transaction.getPlacement().needsHome(),
-            Map.of(),
             !session.getLocks().getAdvisoryLocks().isEmpty(),
             session.getAddresses());
     if (!finish && transaction.findFirstStart() == null) {

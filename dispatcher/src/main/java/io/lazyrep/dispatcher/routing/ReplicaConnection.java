@@ -13,6 +13,7 @@ import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.dispatcher.barrier.CommitHistory;
 import io.lazyrep.dispatcher.model.ClusterErrors;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -32,6 +33,8 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
 
   /** Limits the effect on routing of one long statement on an otherwise idle replica. */
   private static final long MAX_STALL_NANOS = 2_000_000;
+
+  static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
   /** Requests that follow each other within this time usually leave in one packet. */
   private static final long SAME_PACKET_NANOS = 300_000;
@@ -77,6 +80,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private long lagNanos;
   private long penaltyNanos;
   private long lastMessageNanos;
+  private long silentTickCount;
   private long lastProgressNanos;
   private long lastHeartbeatVersion;
   private long lastApplyNanos;
@@ -185,7 +189,17 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
 
   /** How long the next message has been overdue, or 0. */
   public long getOverdueNanos(long nowNanos) {
-    return Math.max(0, nowNanos - lastMessageNanos - EXPECTED_SILENCE_NANOS);
+    long observedNanos = (silentTickCount + 1) * TICK_INTERVAL.toNanos();
+    return Math.max(
+        0, Math.min(nowNanos - lastMessageNanos, observedNanos) - EXPECTED_SILENCE_NANOS);
+  }
+
+  /**
+   * Must be called once per {@link #TICK_INTERVAL}. A pause of this event loop then counts as one
+   * interval of silence, and deposes no home.
+   */
+  void recordTick() {
+    silentTickCount++;
   }
 
   /** Whether work that must meet on one replica should stay on this one. */
@@ -315,11 +329,13 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     link = openedLink;
     linkOpenNanos = scheduler.getNanoTime();
     silentCheckCount = 0;
+    silentTickCount = 0;
     lastMessageNanos = scheduler.getNanoTime();
   }
 
   @Override
   public void onMessage(Link<ReplicaRequest> source, ReplicaResponse message) {
+    silentTickCount = 0;
     lastMessageNanos = scheduler.getNanoTime();
     if (message instanceof ReplicaResponse.Done done) {
       lastProgressNanos = lastMessageNanos;

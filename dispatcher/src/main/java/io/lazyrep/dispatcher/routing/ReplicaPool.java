@@ -32,7 +32,6 @@ public final class ReplicaPool {
   public static final Duration LINK_TIMEOUT = Duration.ofSeconds(15);
 
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration RESERVATION_INTERVAL = Duration.ofMillis(100);
   private static final Duration FIRST_LOOKUP_TIMEOUT = Duration.ofMillis(50);
   private static final Duration MAX_LOOKUP_TIMEOUT = Duration.ofSeconds(2);
 
@@ -51,7 +50,7 @@ public final class ReplicaPool {
   private final Reactor reactor;
   private final ResendPolicy resendPolicy = new ResendPolicy();
   private final ReplicaReservations reservations;
-  private final Cancellable reservationTimer;
+  private final Cancellable tickTimer;
   private final long historyId;
   private final Cancellable maintenanceTimer;
   private final CommitHistory history;
@@ -76,13 +75,13 @@ public final class ReplicaPool {
     this.historyId = historyId;
     this.history = history;
     maintenanceTimer = reactor.scheduleRepeating(MAINTENANCE_INTERVAL, this::maintainLinks);
-    reservationTimer = reactor.scheduleRepeating(RESERVATION_INTERVAL, this::updateReservations);
+    tickTimer = reactor.scheduleRepeating(ReplicaConnection.TICK_INTERVAL, this::onTick);
   }
 
   /** Closes all links. No session may use the pool any more. */
   public void close() {
     maintenanceTimer.cancel();
-    reservationTimer.cancel();
+    tickTimer.cancel();
     connections.values().forEach(Cancellable::cancel);
     connections.keySet().forEach(ReplicaConnection::disconnect);
   }
@@ -282,6 +281,11 @@ public final class ReplicaPool {
 
   private void updateReservations() {
     reservations.update(members, reactor.getNanoTime());
+  }
+
+  private void onTick() {
+    connections.keySet().forEach(ReplicaConnection::recordTick);
+    updateReservations();
   }
 
   private void maintainLinks() {

@@ -3,7 +3,6 @@ package io.lazyrep.system.security;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.EngineKind;
-import io.lazyrep.core.config.Role;
 import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.system.support.SharedClusters;
 import io.lazyrep.system.support.Sql;
@@ -327,15 +326,16 @@ class AgentIsolationTest {
         CREATE TABLE earlier (id int PRIMARY KEY CHECK (pause(id)), note text);
         CREATE TABLE later (id int PRIMARY KEY, n int); INSERT INTO later VALUES (1, 1)""");
     try (Connection connection = cluster.connect()) {
+      // At home, the DDL would wait for this commit, and that for the paused replica.
+      String homeId = cluster.getStatus().lease().homeId();
+      String originId = homeId.equals("replica-1") ? "replica-2" : "replica-1";
+      execute(connection, "SET lazyrep.replica = '" + originId + "'");
       CompletableFuture<String> outcome =
           Sql.startStatement(
               connection,
               "INSERT INTO earlier SELECT generate_series(1, 2000), repeat('x', 1000); UPDATE later SET n = 2");
       cluster.waitUntil(
-          "the pause",
-          () ->
-              cluster.getNodeIds(Role.REPLICA).stream()
-                  .anyMatch(id -> cluster.readLog(id).contains("early apply has paused")));
+          "the pause", () -> cluster.readLog(homeId).contains("early apply has paused"));
       cluster.execute("CREATE STATISTICS late ON (n + probe(0)) FROM later");
       assertThat(outcome.get()).isIn("", "40001");
     }

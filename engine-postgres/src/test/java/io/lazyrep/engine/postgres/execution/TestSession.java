@@ -22,7 +22,6 @@ import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -113,8 +112,6 @@ final class TestSession {
               isPinned,
               TransactionStart.Mode.NORMAL,
               isReadCommitted,
-              false,
-              Map.of(),
               false,
               null);
       transaction =
