@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres.transaction;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
@@ -19,7 +20,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -305,7 +305,7 @@ final class TransactionFinisher {
                             snapshotVersion.getAsLong(),
                             writeset -> {
                               // A large transaction must upload no part.
-                              throw new CompletionException(failure);
+                              throw new SqlErrorException(ExecutionErrors.convertFailure(failure));
                             }))),
         writeset -> transaction.abortWith(ExecutionErrors.convertFailure(failure)));
   }
