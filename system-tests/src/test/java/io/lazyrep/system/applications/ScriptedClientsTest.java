@@ -3,9 +3,12 @@ package io.lazyrep.system.applications;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.system.support.Programs;
+import io.lazyrep.system.support.TestCluster;
 import java.io.File;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,6 +18,20 @@ class ScriptedClientsTest {
   private static final String PYTHON = "/usr/bin/python3";
 
   @RegisterExtension static final ApplicationCluster CLUSTER = new ApplicationCluster();
+
+  /** A copy, because the suites of two PostgreSQL versions run at the same time. */
+  @TempDir static File nodeDirectory;
+
+  @BeforeAll
+  static void installNodePackages() {
+    String source = ApplicationCluster.getResource("node").toString();
+    Programs.run(new ProcessBuilder("cp", "-rT", source, nodeDirectory.toString()))
+        .requireSuccess();
+    Programs.run(
+            new ProcessBuilder("npm", "ci", "--prefer-offline", "--ignore-scripts", "--no-audit")
+                .directory(nodeDirectory))
+        .requireSuccess();
+  }
 
   @Test
   void runsDjangoMigrationsForwardsAndBackwards() {
@@ -39,21 +56,21 @@ class ScriptedClientsTest {
   }
 
   @Test
-  void runsNodePostgres(@TempDir File directory) {
-    // A copy, because the suites of two PostgreSQL versions run at the same time.
-    String source = ApplicationCluster.getResource("node").toString();
-    Programs.run(new ProcessBuilder("cp", "-rT", source, directory.toString())).requireSuccess();
-    Programs.run(
-            new ProcessBuilder("npm", "ci", "--prefer-offline", "--ignore-scripts", "--no-audit")
-                .directory(directory))
-        .requireSuccess();
+  void runsNodePostgres() {
+    runNode("pg.test.js");
+  }
 
-    Programs.run(
-            CLUSTER
-                .get()
-                .addEnvironment(new ProcessBuilder("node", "pg.test.js"))
-                .directory(directory))
-        .requireSuccess();
+  @Test
+  void runsJobQueuesAtReadCommitted() throws SQLException {
+    String prefix = "ALTER DATABASE " + TestCluster.DATABASE;
+    CLUSTER.get().execute(prefix + " SET default_transaction_isolation = 'read committed'");
+    runNode("job-queues.test.js");
+    CLUSTER.get().execute(prefix + " RESET default_transaction_isolation");
+  }
+
+  private static void runNode(String script) {
+    ProcessBuilder builder = new ProcessBuilder("node", script).directory(nodeDirectory);
+    Programs.run(CLUSTER.get().addEnvironment(builder)).requireSuccess();
   }
 
   private static String runDjango(String... arguments) {
