@@ -123,7 +123,9 @@ public final class ReplicaAgent {
     this.disk = disk;
     recovery = new RecoveryPolicy(reactor.getNanoTime());
     semaphores = new SemaphoreTable(reactor);
-    homeRole = new HomeRole(nodeId, reactor, certifier, appliedVersion, this::getSchemaVersion);
+    homeRole =
+        new HomeRole(
+            nodeId, reactor, certifier, appliedVersion, this::getSchemaVersion, engine::hasWriters);
     homeAdmission = new HomeAdmission(reactor, () -> isServing && engine.isFull());
     delayedAborts = new DelayedAborts(reactor);
     pacing = new ApplyPacing(reactor);

@@ -9,6 +9,8 @@ package io.lazyrep.core.lease;
  *     or a second statement at READ COMMITTED does
  * @param isBrief whether writers at snapshot isolation wait for the end of its lease
  * @param hasBusyTable whether those are so many that the transaction must not be idle for long
+ * @param writerTimeoutNanos how long a new attempt lets the open writers of {@code leasedTables} at
+ *     home finish before its snapshot
  * @param analysisVersion the version up to which the footprint is known to be valid, or {@link
  *     #ANY_VERSION}
  */
@@ -19,6 +21,7 @@ public record HomeRequest(
     boolean isMultiSnapshot,
     boolean isBrief,
     boolean hasBusyTable,
+    long writerTimeoutNanos,
     long analysisVersion) {
   /** The {@code analysisVersion} of a footprint that no schema change can outdate. */
   public static final long ANY_VERSION = Long.MAX_VALUE;

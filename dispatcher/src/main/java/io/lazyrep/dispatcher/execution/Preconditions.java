@@ -42,6 +42,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Preconditions implements BatchWaits {
   private static final int APPLY_TIME_FACTOR = 4;
+
+  /** No deadlock search sees this wait, during which new writers wait too. */
+  private static final long WRITER_TIMEOUT_NANOS = 1_500_000_000L;
+
   private static final Duration LEASE_POLL_INTERVAL = Duration.ofMillis(5);
   private static final Duration ANALYSIS_POLL_INTERVAL = Duration.ofMillis(1);
 
@@ -440,6 +444,12 @@ final class Preconditions implements BatchWaits {
         () -> {
           lease.addLeasedTables(
               TableSet.copyOf(batch.addReadLocks(tables)), needsIdleTables(reply));
+          if (needsIdleTables(reply) && !(finish && batch.getStatementCount() == 1)) {
+            // A single statement runs again after a conflict, with its snapshot behind its locks.
+            long remainingNanos =
+                limit == null ? Long.MAX_VALUE : limit.deadlineNanos() - cluster.getNanoTime();
+            lease.setWriterTimeout(Math.min(WRITER_TIMEOUT_NANOS, remainingNanos));
+          }
           renewStartDeadline();
           await();
         };
@@ -481,7 +491,9 @@ final class Preconditions implements BatchWaits {
     TableLockRequest.Purpose purpose = batch.getTableLocks().purpose();
     return !(batch.onlyLocksExplicitly() && transaction.history.isBeforeSnapshot())
         && purpose != TableLockRequest.Purpose.MAINTENANCE_OPTIONS
-        && (purpose == TableLockRequest.Purpose.OTHER || reply.treeMembers().isEmpty());
+        && (purpose == TableLockRequest.Purpose.OTHER || reply.treeMembers().isEmpty())
+        && reply.treeMembers().stream().filter(TreeMember::isLeafPartition).count()
+            < reply.tables().size();
   }
 
   private TimeoutSettings getTimeoutSettings() {

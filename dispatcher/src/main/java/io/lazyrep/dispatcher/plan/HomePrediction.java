@@ -36,7 +36,7 @@ final class HomePrediction {
   /**
    * A move can fail, so a transaction that may need the home goes there before its first write. It
    * starts there if its first statement is no deterministic read, if most of its kind need the
-   * home, or if that is almost idle.
+   * home, or if that has a lease and is almost idle.
    */
   void addBatch(Batch batch, boolean isFirst) {
     if (effectProfile != null) {
@@ -45,7 +45,9 @@ final class HomePrediction {
     SessionAnalyses analyses = session.getAnalyses();
     ReplicaConnection home = leases.findHome();
     boolean mayNeedHome =
-        isFirst && (session.takeHomePreference() || (home != null && home.isAlmostIdle()));
+        isFirst
+            && (session.takeHomePreference()
+                || (home != null && home.isAlmostIdle() && !leases.getLease().tables().isEmpty()));
     for (ParsedStatement statement : batch.getStatements()) {
       ShapeProfile shape = analyses.findProfile(statement);
       if (shape == null) {

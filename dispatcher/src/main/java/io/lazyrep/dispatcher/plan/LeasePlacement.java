@@ -73,6 +73,8 @@ public final class LeasePlacement implements HomePlacement {
   /** Whether other writers must wait for its end, because it would lose to them. */
   private boolean excludesWriters;
 
+  private long writerTimeoutNanos;
+
   /** The replica that the current batch has asked for as the home, which it does only once. */
   private @Nullable ReplicaConnection handoverTarget;
 
@@ -115,7 +117,7 @@ public final class LeasePlacement implements HomePlacement {
     if (startHandover(options.canMove())) {
       return Requirement.HOME;
     }
-    Need batchNeed = findNeed(options.canMove() && !isPossibleReader(batch));
+    Need batchNeed = findNeed(batch, options.canMove() && !isPossibleReader(batch));
     need = batchNeed.compareTo(need) > 0 ? batchNeed : need;
     if (!needsHome()) {
       if (!finish && !transaction.isReadOnly(session)) {
@@ -220,6 +222,7 @@ public final class LeasePlacement implements HomePlacement {
         request.isMultiSnapshot() || (isReplay && transaction.runsAtReadCommitted()),
         hasBusyTable || (excludesWriters && !leased.isAll()),
         hasBusyTable,
+        leased.isAll() || transaction.runsAtReadCommitted() ? 0 : writerTimeoutNanos,
         usesAnalyses ? analysisVersion : HomeRequest.ANY_VERSION);
   }
 
@@ -268,6 +271,11 @@ public final class LeasePlacement implements HomePlacement {
       added = added.merge(BatchPlan.ofLease(tables));
       current = current.merge(added);
     }
+  }
+
+  /** See {@link HomeRequest#writerTimeoutNanos}. */
+  public void setWriterTimeout(long timeoutNanos) {
+    writerTimeoutNanos = timeoutNanos;
   }
 
   /** Whether the planned batch at READ COMMITTED must see the commits of other replicas. */
@@ -396,7 +404,7 @@ public final class LeasePlacement implements HomePlacement {
     return true;
   }
 
-  private Need findNeed(boolean canMove) {
+  private Need findNeed(Batch batch, boolean canMove) {
     ReplicaConnection home = leases.findHome();
     ReplicaConnection fixed = session.findFixedReplica();
     if (fixed != null && home != null && fixed != home) {
@@ -416,7 +424,10 @@ public final class LeasePlacement implements HomePlacement {
           : mayLockInCode() ? Need.PRECAUTION : Need.NONE;
     } else if (open == null) {
       boolean isFree = mayLockInCode() && home != null && home.isAlmostIdle();
-      return followsLease(current) ? Need.REQUIRED : isFree ? Need.PRECAUTION : Need.NONE;
+      // Elsewhere a drain would abort a long COPY, which cannot move.
+      boolean isLoad =
+          home != null && batch.getStatements().stream().anyMatch(ParsedStatement::readsClientData);
+      return followsLease(current) ? Need.REQUIRED : isFree || isLoad ? Need.PRECAUTION : Need.NONE;
     }
     // One that the drain waits for ends sooner where it is.
     boolean shouldMove =

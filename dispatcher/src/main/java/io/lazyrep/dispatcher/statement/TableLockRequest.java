@@ -73,6 +73,7 @@ public record TableLockRequest(Set<TableReference> tables, boolean waits, Purpos
     Set<TableReference> tables = new HashSet<>();
     if (cursor.acceptAny("truncate", "lock")
         || cursor.accept("drop", "table")
+        || (!cursor.isAt("drop", "index", "concurrently") && cursor.accept("drop", "index"))
         || cursor.accept("alter", "table")
         || cursor.accept("alter", "sequence")) {
       cursor.accept("table");

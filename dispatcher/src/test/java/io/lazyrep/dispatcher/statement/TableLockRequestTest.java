@@ -22,6 +22,7 @@ class TableLockRequestTest {
             "CREATE TABLE p1 PARTITION OF p DEFAULT", Set.of("p"),
             "ALTER TABLE a VALIDATE CONSTRAINT b, ALTER c SET NOT NULL", Set.of("a"),
             "DROP TABLE IF EXISTS a, b CASCADE", Set.of("a", "b"),
+            "DROP INDEX IF EXISTS s.i, j", Set.of("s.i", "j"),
             "TRUNCATE TABLE a *, ONLY b", Set.of("a", "b"),
             "DO $$ BEGIN IF true THEN ALTER TABLE a ADD b int; END IF; LOCK c NOWAIT; END $$",
                 Set.of("a", "c"),

@@ -10,6 +10,7 @@ import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TableReference;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.execution.TreeMember;
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.storage.DiskQueue;
 import io.lazyrep.core.storage.WorkerThread;
 import io.lazyrep.core.writeset.CommittedWriteset;
@@ -33,6 +34,7 @@ import io.lazyrep.engine.postgres.server.DatabaseServer;
 import io.lazyrep.engine.postgres.server.PostgresServer;
 import io.lazyrep.engine.postgres.server.PostmasterMonitor;
 import io.lazyrep.engine.postgres.server.ReloadMonitor;
+import io.lazyrep.engine.postgres.transaction.TransactionServices;
 import io.lazyrep.replica.engine.ChangeReport;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineContext;
@@ -317,6 +319,19 @@ public final class PostgresEngine implements Engine {
         .getDatabase()
         .getCatalog()
         .findTreeMembers(Set.copyOf(tables));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> hasWriters(TableSet tables) {
+    TransactionServices services = getExecutor().getServices();
+    return services
+        .getPool()
+        .listWrittenRelations()
+        .thenApply(
+            oids ->
+                oids.stream()
+                    .map(services.getDatabase().getCatalog()::findRootName)
+                    .anyMatch(name -> name != null && tables.contains(name)));
   }
 
   @Override

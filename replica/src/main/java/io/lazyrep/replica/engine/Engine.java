@@ -10,6 +10,7 @@ import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TableReference;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.execution.TreeMember;
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import java.util.List;
@@ -69,6 +70,11 @@ public interface Engine extends AutoCloseable {
    */
   default List<TreeMember> findTreeMembers(List<String> tables) {
     return List.of();
+  }
+
+  /** Returns a future of whether a transaction has written or locked rows of {@code tables}. */
+  default CompletableFuture<Boolean> hasWriters(TableSet tables) {
+    return CompletableFuture.completedFuture(false);
   }
 
   /** The applied version at the start of its oldest running index build, or the maximum. */

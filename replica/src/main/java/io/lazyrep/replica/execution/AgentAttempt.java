@@ -46,6 +46,7 @@ final class AgentAttempt implements TransactionListener {
 
   private final long id;
   private final TransactionStart start;
+  private final long startNanos;
   private final ReplicaAgent agent;
   private final DispatcherConnection connection;
 
@@ -90,6 +91,7 @@ final class AgentAttempt implements TransactionListener {
     this.start = start;
     this.agent = agent;
     this.connection = connection;
+    startNanos = agent.getScheduler().getNanoTime();
   }
 
   void run(ReplicaRequest.Run run) {
@@ -99,7 +101,7 @@ final class AgentAttempt implements TransactionListener {
     deferredResponses.clear();
     HomeRequest home = run.home();
     if (home != null && lease == null) {
-      lease = agent.getHomeRole().createTransaction(home.epoch(), new LeaseEvents());
+      lease = agent.getHomeRole().createTransaction(home.epoch(), startNanos, new LeaseEvents());
     }
     if (run.start() != null && home != null && !start.isPinned()) {
       ticket = agent.getHomeAdmission().createTicket(() -> isRunning, () -> awaitVersion(run));

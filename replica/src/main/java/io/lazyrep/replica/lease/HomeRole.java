@@ -5,12 +5,14 @@ import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.lease.HomeStatus;
 import io.lazyrep.core.lease.Lease;
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.replica.apply.AppliedVersion;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +39,17 @@ public final class HomeRole {
       Scheduler scheduler,
       CertifierClient certifier,
       AppliedVersion appliedVersion,
-      LongSupplier schemaVersion) {
+      LongSupplier schemaVersion,
+      Function<TableSet, CompletableFuture<Boolean>> hasWriters) {
     this.replicaId = replicaId;
     services =
         new HomeServices(
-            scheduler, certifier, appliedVersion, schemaVersion, new TableDrains(scheduler));
+            scheduler,
+            certifier,
+            appliedVersion,
+            schemaVersion,
+            hasWriters,
+            new TableDrains(scheduler));
   }
 
   /** May be called from any thread. */
@@ -117,9 +125,13 @@ public final class HomeRole {
     namings.clear();
   }
 
-  /** Creates the part of an attempt that runs under the lease of {@code epoch}. */
-  public LeasedTransaction createTransaction(long epoch, LeasedTransaction.Listener listener) {
-    return new LeasedTransaction(this, services, epoch, listener);
+  /**
+   * Creates the part of an attempt that runs under the lease of {@code epoch}. The attempt has
+   * begun at {@code startNanos}.
+   */
+  public LeasedTransaction createTransaction(
+      long epoch, long startNanos, LeasedTransaction.Listener listener) {
+    return new LeasedTransaction(this, services, epoch, startNanos, listener);
   }
 
   /** A dispatcher can learn of {@code epoch} from a barrier before this replica has its result. */

@@ -56,6 +56,7 @@ public final class LeasedTransaction implements HomeContext {
   private final HomeRole role;
   private final HomeServices services;
   private final long epochNumber;
+  private final long startNanos;
   private final Listener listener;
 
   /** Its leases and its entries at the gate, in the order in which {@link #close} ends them. */
@@ -77,7 +78,9 @@ public final class LeasedTransaction implements HomeContext {
   private CompletableFuture<Void> verification = CompletableFuture.completedFuture(null);
   private boolean hasBusyTable;
 
-  LeasedTransaction(HomeRole role, HomeServices services, long epochNumber, Listener listener) {
+  LeasedTransaction(
+      HomeRole role, HomeServices services, long epochNumber, long startNanos, Listener listener) {
+    this.startNanos = startNanos;
     this.role = role;
     this.services = services;
     this.epochNumber = epochNumber;
@@ -104,6 +107,7 @@ public final class LeasedTransaction implements HomeContext {
     chain.addStep(next -> role.awaitNaming(epochNumber, next));
     chain.addStep(next -> awaitGrants(request, operations, next));
     chain.addStep(this::awaitApply);
+    chain.addStep(next -> awaitWriterDrains(request, next));
     chain.addStep(next -> awaitPendingCommits(request, next));
     if (!continuesStatement) {
       chain.addStep(next -> getGate().awaitOpenTables(this, request.accessedTables(), next));
@@ -164,6 +168,18 @@ public final class LeasedTransaction implements HomeContext {
               leasedTables = requestedTables;
               task.run();
             });
+  }
+
+  private Cancellable awaitWriterDrains(HomeRequest request, Runnable task) {
+    if (request.writerTimeoutNanos() <= 0 || transaction != null) {
+      return getGate().awaitDrains(startNanos, request.accessedTables(), task);
+    }
+    WriterDrain drain =
+        new WriterDrain(
+            services, getGate(), request.leasedTables(), request.writerTimeoutNanos(), task);
+    registrations.add(drain);
+    drain.poll();
+    return drain;
   }
 
   private Cancellable awaitPendingCommits(HomeRequest request, Runnable task) {

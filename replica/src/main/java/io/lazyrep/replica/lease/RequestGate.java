@@ -4,8 +4,10 @@ import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.InjectedFault;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -45,6 +47,7 @@ final class RequestGate {
 
   private final Set<Entry> pendingCommits = new LinkedHashSet<>();
   private final Set<Entry> closures = new LinkedHashSet<>();
+  private final Map<Entry, Long> drainStartNanos = new LinkedHashMap<>();
   private final Set<Entry> multiSnapshotRequests = new LinkedHashSet<>();
 
   /** Registers a commit of {@code tables} from its submission until it is visible or refused. */
@@ -62,8 +65,36 @@ final class RequestGate {
     return addEntry(multiSnapshotRequests, new Entry(owner, tables));
   }
 
+  /** Registers a {@link WriterDrain} that has begun at {@code startNanos}. */
+  Cancellable addDrain(long startNanos, TableSet tables) {
+    Entry entry = new Entry(this, tables);
+    drainStartNanos.put(entry, startNanos);
+    return createRemoval(drainStartNanos.keySet(), entry);
+  }
+
+  /**
+   * Runs {@code task} after the drains of {@code footprint} that precede {@code attemptStartNanos}.
+   * An older attempt may be a writer that they wait for, and unknown tables are rarely theirs.
+   */
+  Cancellable awaitDrains(long attemptStartNanos, TableSet footprint, Runnable task) {
+    List<Entry> awaited = new ArrayList<>(0);
+    drainStartNanos.forEach(
+        (drain, startNanos) -> {
+          if (attemptStartNanos - startNanos > 0
+              && !footprint.isAll()
+              && drain.tables.overlaps(footprint)) {
+            awaited.add(drain);
+          }
+        });
+    return awaitEntries(awaited, task);
+  }
+
   private static Cancellable addEntry(Set<Entry> entries, Entry entry) {
     entries.add(entry);
+    return createRemoval(entries, entry);
+  }
+
+  private static Cancellable createRemoval(Set<Entry> entries, Entry entry) {
     return () -> {
       if (entries.remove(entry)) {
         for (Waiter waiter : List.copyOf(entry.waiters)) {

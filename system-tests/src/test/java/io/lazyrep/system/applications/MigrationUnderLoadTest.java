@@ -8,11 +8,14 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schema changes commit, without a retry by the client, while clients write the same tables. */
 class MigrationUnderLoadTest {
@@ -96,6 +99,46 @@ class MigrationUnderLoadTest {
           UNION ALL SELECT count(*) FROM audit
           """))
           .containsOnly(depositCount.toString());
+    }
+  }
+
+  /** Its snapshot precedes its lock, and no dispatcher can repeat a transaction block for it. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE deposits ADD FOREIGN KEY (account_id) REFERENCES accounts",
+        "CREATE TABLE notes (); ALTER TABLE deposits ADD FOREIGN KEY (account_id) REFERENCES accounts",
+        "ALTER TABLE deposits ADD code int; UPDATE deposits SET code = id; ALTER TABLE deposits ALTER code SET NOT NULL"
+      })
+  void interactiveMigrationCommitsBehindAnOpenWriter(String statements) throws Exception {
+    TestCluster cluster = CLUSTER.get();
+    cluster.execute(
+        "CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1)",
+        "CREATE TABLE deposits (id int PRIMARY KEY, account_id int)");
+    try (Connection writer = cluster.connect();
+        Connection migration = cluster.connect()) {
+      Sql.execute(writer, "SET lazyrep.replica = '" + cluster.getStatus().lease().homeId() + "'");
+      Sql.execute(migration, "BEGIN");
+      List<String> steps = List.of(statements.split("; "));
+      int lockIndex = steps.get(0).startsWith("CREATE") ? 1 : 0;
+      for (String step : steps.subList(0, lockIndex)) {
+        Sql.execute(migration, step);
+      }
+      cluster.execute("INSERT INTO deposits VALUES (1, 1)");
+      Sql.execute(writer, "BEGIN; INSERT INTO deposits VALUES (2, 1)");
+      CompletableFuture<String> lock = Sql.startStatement(migration, steps.get(lockIndex));
+      // The writer commits once the migration has its lease, and has had time to reach the lock.
+      cluster.waitUntil(
+          "the lease of deposits",
+          () -> cluster.getStatus().lease().tables().contains("public.deposits"));
+      Sql.execute(writer, "SELECT pg_sleep(0.2); COMMIT");
+      assertThat(lock.join()).isEmpty();
+      for (String step : steps.subList(lockIndex + 1, steps.size())) {
+        Sql.execute(migration, step);
+      }
+      Sql.execute(migration, "COMMIT");
+      assertThat(Sql.queryColumn(writer, "SELECT id FROM deposits ORDER BY 1"))
+          .containsExactly("1", "2");
     }
   }
 

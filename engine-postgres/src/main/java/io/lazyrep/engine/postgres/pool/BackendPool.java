@@ -183,6 +183,10 @@ public final class BackendPool {
     return monitor.readRelationLocks(backend.connection.getProcessId());
   }
 
+  public CompletableFuture<List<Long>> listWrittenRelations() {
+    return monitor.listWrittenRelations();
+  }
+
   public CompletableFuture<Map<Integer, List<Integer>>> readBlockersByWaiter() {
     return monitor.readBlockersByWaiter();
   }

@@ -166,6 +166,17 @@ public final class ServerMonitor {
                     .toList());
   }
 
+  /** Returns the relations in which any transaction may have written or locked rows. */
+  CompletableFuture<List<Long>> listWrittenRelations() {
+    return connection
+        .query(
+            """
+            SELECT DISTINCT relation::int8 FROM pg_lock_status()
+            WHERE locktype = 'relation' AND granted AND mode IN ('RowShareLock', 'RowExclusiveLock')
+            """)
+        .thenApply(result -> result.rows().stream().map(row -> row.getLong(0)).toList());
+  }
+
   /** Maps the process id of each active backend to those of its blockers. */
   public CompletableFuture<Map<Integer, List<Integer>>> readBlockersByWaiter() {
     return readWaits()

@@ -22,7 +22,10 @@ public final class TableLookup {
   private static final Pattern SEARCH_PATH_ENTRY =
       Pattern.compile("\"((?:[^\"]++|\"\")*+)\"|[^,\\s]+");
 
-  /** The batch can change its role, so the privileges of every role of the login count. */
+  /**
+   * An index stands for its table. The batch can change its role, so the privileges of every role
+   * of the login count.
+   */
   private static final String QUERY =
       """
       WITH login AS (SELECT oid FROM lazyrep_internal.role_keys WHERE role_key = $1::text),
@@ -30,11 +33,12 @@ public final class TableLookup {
         SELECT oid, array_replace($3::text[], '$user', rolname::text) AS schemas FROM pg_authid
         WHERE oid = coalesce((SELECT oid FROM pg_authid WHERE rolname = $2::name), (TABLE login))),
       candidates AS (
-        SELECT c.oid, nspname, relname, relowner, nspowner, relpersistence,
+        SELECT c.oid, nspname, c.relname, c.relowner, nspowner, c.relpersistence,
           rank() OVER (ORDER BY array_position(schemas, nspname::text) NULLS FIRST) AS rank
-        FROM actor, pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-        WHERE relname = $4::name AND CASE
-          WHEN relpersistence = 't' THEN $5::boolean AND pg_has_role((TABLE login), relowner, 'MEMBER')
+        FROM actor, pg_class named LEFT JOIN pg_index ON indexrelid = named.oid
+          JOIN pg_class c ON c.oid = coalesce(indrelid, named.oid) JOIN pg_namespace n ON n.oid = c.relnamespace
+        WHERE named.relname = $4::name AND CASE
+          WHEN c.relpersistence = 't' THEN $5::boolean AND pg_has_role((TABLE login), c.relowner, 'MEMBER')
           ELSE schemas = '{}' OR schemas = ARRAY[nspname::text]
             OR (nspname = ANY (schemas) AND has_schema_privilege(actor.oid, n.oid, 'USAGE')) END)
       SELECT nspname || '.' || relname FROM candidates c
