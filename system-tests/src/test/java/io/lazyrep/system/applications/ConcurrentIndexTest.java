@@ -176,13 +176,15 @@ class ConcurrentIndexTest {
 
   @Test
   void hidesAPendingIndexFromOtherSchemaChanges() throws Exception {
-    try (Connection writer = openWriter("replica-2");
+    try (Connection reader = connectTo("replica-2");
         Connection other = connectTo("replica-1")) {
+      // The build on replica-2 waits for this snapshot.
+      execute(reader, "BEGIN READ ONLY; SELECT clock_timestamp()");
       CompletableFuture<String> build =
           startBuild(cluster.connect(), "INDEX CONCURRENTLY ON fans (rank)");
       execute(other, "CREATE TABLE venues (id int PRIMARY KEY)");
       execute(other, "ALTER TABLE fans ALTER rank TYPE bigint");
-      writer.rollback();
+      execute(reader, "ROLLBACK");
       assertThat(build.join()).isEqualTo(SUCCESS);
     }
     waitForIndexes("fans_rank_idx");

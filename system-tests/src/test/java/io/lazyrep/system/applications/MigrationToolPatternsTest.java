@@ -2,9 +2,11 @@ package io.lazyrep.system.applications;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.system.support.LockWaits;
 import io.lazyrep.system.support.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -90,19 +92,18 @@ class MigrationToolPatternsTest {
   @ValueSource(
       strings = {"CREATE TABLE orders (id serial PRIMARY KEY)", "CREATE SEQUENCE orders_pkey"})
   void generatedNamesIgnoreUncommittedRelations(String uncommittedDdl) throws SQLException {
-    try (Connection other = startWriter(uncommittedDdl)) {
-      CLUSTER
-          .get()
-          .execute(
-              "SET lazyrep.replica = 'replica-2'", "CREATE TABLE orders (id serial PRIMARY KEY)");
+    try (Connection other = startWriter(uncommittedDdl);
+        Connection creator = CLUSTER.get().connect()) {
+      CompletableFuture<String> sqlState =
+          LockWaits.runUntilBlocked(
+              CLUSTER.get(), creator, "CREATE TABLE orders (id serial PRIMARY KEY)");
+      other.rollback();
 
-      try (Connection reader = startWriter("SELECT 1")) {
-        assertThat(
-                Sql.queryColumn(
-                    reader, "SELECT relname FROM pg_class WHERE relname ~ '^orders' ORDER BY 1"))
-            .containsExactly("orders", "orders_id_seq", "orders_pkey");
-      }
-      Sql.assertFails(other, "COMMIT", "40001");
+      assertThat(sqlState.join()).isEmpty();
+      assertThat(
+              Sql.queryColumn(
+                  other, "SELECT relname FROM pg_class WHERE relname ~ '^orders' ORDER BY 1"))
+          .containsExactly("orders", "orders_id_seq", "orders_pkey");
     }
   }
 

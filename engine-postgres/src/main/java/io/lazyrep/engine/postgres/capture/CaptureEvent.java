@@ -155,6 +155,11 @@ record CaptureEvent(
     return kind == COPIED_BINARY_ROW || kind == COPIED_TEXT_ROW;
   }
 
+  /** Whether it ends a DDL statement that replicas repeat. */
+  boolean isReplicatedDdl() {
+    return kind == DDL_END && !getText(0).equals("skip");
+  }
+
   /** Whether the rows before it and those after it are in different steps of a schema change. */
   boolean isDdlBoundary() {
     return kind == DDL_START || kind == DDL_END || kind == AGENT_STATEMENT;

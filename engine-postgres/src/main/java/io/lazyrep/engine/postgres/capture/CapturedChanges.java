@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a transaction has written and locked. It no longer needs the transaction's connection. */
@@ -161,10 +162,7 @@ public final class CapturedChanges {
   /** Whether the writeset will be a schema change, whose transaction cannot commit in place. */
   public boolean changesSchema() {
     return events.stream()
-        .anyMatch(
-            event ->
-                event.kind() == CaptureEvent.AGENT_STATEMENT
-                    || (event.kind() == CaptureEvent.DDL_END && !event.getText(0).equals("skip")));
+        .anyMatch(event -> event.kind() == CaptureEvent.AGENT_STATEMENT || event.isReplicatedDdl());
   }
 
   /** Whether it has only written rows, locked and notified. */
@@ -260,7 +258,9 @@ public final class CapturedChanges {
         .thenCompose(writeset -> member.join(writeset, context))
         .whenComplete(
             (writeset, failure) -> {
-              if (failure != null && context.applier().getSchemaVersion() > snapshotVersion) {
+              if (failure != null
+                  && context.applier().getSchemaVersion() > snapshotVersion
+                  && !(keepsLocks && isBlockedByOwnLock(failure))) {
                 // The row images may be those of an older definition of their table.
                 result.completeExceptionally(CaptureErrors.createSchemaConflict());
               } else if (failure != null) {
@@ -383,13 +383,15 @@ public final class CapturedChanges {
         .thenApply(invalidatedTables -> lockTables(writeset, invalidatedTables));
   }
 
-  /** Makes {@code writeset} abort the older writers of {@code rootNames} that commit after it. */
-  private static Writeset lockTables(Writeset writeset, Set<String> rootNames) {
+  /** Makes {@code writeset} abort the older writers of {@code names} that commit after it. */
+  private Writeset lockTables(Writeset writeset, Set<String> names) {
     Map<String, TableAccess> accesses = new LinkedHashMap<>();
     writeset.tables().forEach(access -> accesses.put(access.table(), access));
-    for (String name : rootNames) {
+    for (String name : names) {
       TableAccess access = accesses.get(name);
-      if (access == null || access.mode() != TableAccess.Mode.EXCLUSIVE) {
+      TableAccess rootAccess = accesses.get(initialCatalog.getRootName(name));
+      if (Stream.of(access, rootAccess)
+          .noneMatch(each -> each != null && each.mode() == TableAccess.Mode.EXCLUSIVE)) {
         long stableSinceVersion = access == null ? Long.MAX_VALUE : writeset.snapshotVersion();
         accesses.put(
             name,

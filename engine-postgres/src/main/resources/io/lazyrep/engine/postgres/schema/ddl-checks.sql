@@ -307,8 +307,10 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.check_generated_names() RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
     generated_name name;
+    generated_id oid;
+    hidden_name name;
 BEGIN
-    SELECT relname INTO generated_name
+    SELECT relname, c.oid, previous_name INTO generated_name, generated_id, hidden_name
     FROM pg_event_trigger_ddl_commands() command JOIN pg_class c ON c.oid = command.objid,
         regexp_match(relname, '^(.*_(?:pkey|key|idx|seq|excl))([1-9][0-9]{0,8})$') AS parts,
         concat(parts[1], nullif(parts[2]::integer - 1, 0)) AS previous_name
@@ -322,6 +324,11 @@ BEGIN
             SELECT FROM lazyrep_internal.own_events WHERE CASE WHEN kind = '['
                 THEN convert_from(second_value, 'UTF8') ~* substring(relname::text FROM '_[a-z]+[0-9]+$') END);
     IF FOUND THEN
+        -- The unique index of pg_class waits for that transaction, so a retry finds its outcome.
+        BEGIN
+            UPDATE pg_class SET relname = hidden_name WHERE oid = generated_id;
+        EXCEPTION WHEN unique_violation THEN
+        END;
         RAISE serialization_failure USING SCHEMA = 'lazyrep_internal', MESSAGE =
             format('the generated name "%s" depends on a concurrent transaction', generated_name);
     END IF;
