@@ -14,6 +14,7 @@ import time
 
 import pytest
 
+from support.home import wait_for_lease_release
 from support.proxy import run_node_behind_proxies
 from support.sql import execute, try_execute
 
@@ -29,6 +30,8 @@ def sell_tickets(cluster):
 @pytest.mark.cluster(dispatchers=1)
 def test_failed_setval_rewinds_sequence_later(cluster):
     cluster.execute("CREATE TABLE tickets (number bigserial)")
+    # A lease that outlasts the restart of replica-1 would send the statement to the next home.
+    wait_for_lease_release(cluster)
     with run_node_behind_proxies(cluster, "replica-1", "certifier") as proxies:
         with contextlib.closing(cluster.connect(replica=1)) as connection:
             execute(connection, "SET statement_timeout = '2s'")
