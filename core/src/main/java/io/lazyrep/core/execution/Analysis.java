@@ -50,8 +50,17 @@ public record Analysis(
   public static final Analysis UNKNOWN = new Analysis(null, false);
 
   /** A query with unknown tables that locks rows. */
-  public static final Analysis UNKNOWN_LOCKING =
-      new Analysis(null, false, false, false, List.of(), false, false, null, null, true);
+  public static final Analysis UNKNOWN_LOCKING = ofNames(null, true);
+
+  /**
+   * Returns the analysis of a {@code CALL}, which tells only what its names can reach.
+   *
+   * @param tables an upper bound under every role and search path, although it can run any code
+   */
+  public static Analysis ofNames(@Nullable List<String> tables, boolean locksRows) {
+    return new Analysis(
+        tables, false, false, false, List.of(), false, false, null, null, locksRows);
+  }
 
   /** Creates an analysis that every schema change outdates. */
   public Analysis(

@@ -14,8 +14,10 @@ final class BatchPlanner {
    *
    * @param analysis one with tables only if that describes the statement in its transaction
    * @param locksRows whether it is known to lock rows, also through a view or a function
+   * @param footprint an upper bound of its tables, under the committed schema
    */
-  record StatementFacts(ParsedStatement statement, Analysis analysis, boolean locksRows) {}
+  record StatementFacts(
+      ParsedStatement statement, Analysis analysis, boolean locksRows, TableSet footprint) {}
 
   /**
    * What is known of a batch.
@@ -80,7 +82,10 @@ final class BatchPlanner {
         plan.needsHome() || !(batch.finish() || transaction.isReadOnly()),
         plan.isOpaque(),
         isMultiSnapshot,
-        !heldTables.isAll() && (!heldTables.containsAll(dependencies) || drawsFromSequence(batch)));
+        !heldTables.isAll()
+            && (!heldTables.containsAll(dependencies)
+                || plan.isOpaque()
+                || drawsFromSequence(batch)));
   }
 
   private static BatchPlan planStatement(
@@ -146,11 +151,14 @@ final class BatchPlanner {
     if (readsCatalog && finish && !transaction.earlier().needsHome()) {
       return UNKNOWN_READ;
     }
+    if (transaction.isReadCommitted()) {
+      // After DDL, which leases all tables, the transaction has a schema of its own.
+      TableSet tables =
+          transaction.earlier().leasedTables().isAll() ? TableSet.ALL : facts.footprint();
+      return new BatchPlan(tables, tables, tables, true, true, false, false);
+    }
     boolean leasesAll =
-        transaction.isReadCommitted()
-            || (transaction.hasRowLocks()
-                && facts.locksRows()
-                && transaction.busyTables().isEmpty());
+        transaction.hasRowLocks() && facts.locksRows() && transaction.busyTables().isEmpty();
     // A DO block can contain DDL.
     boolean needsHome = leasesAll || !statement.tableLocks().tables().isEmpty();
     return new BatchPlan(

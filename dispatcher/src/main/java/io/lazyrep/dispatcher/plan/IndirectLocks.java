@@ -2,6 +2,7 @@ package io.lazyrep.dispatcher.plan;
 
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.dispatcher.freshness.SessionAnalyses;
 import io.lazyrep.dispatcher.freshness.StatementFreshness;
 import io.lazyrep.dispatcher.model.Batch;
@@ -13,15 +14,19 @@ import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the row locks that the text of a batch does not show, as in a view or a function. */
+/** Finds the row locks and tables that the text of a batch does not show, as in a routine. */
 final class IndirectLocks {
   private final SessionContext session;
   private final Transaction transaction;
 
-  /** The {@link LockProbe} of each statement of a batch that waits for an analysis. */
+  /** The {@link LockProbe} of each statement of the last batch, which can be planned again. */
   private @Nullable IdentityHashMap<ParsedStatement, Statement> probes;
+
+  /** The predicted tables of those statements of the last batch that have a prediction. */
+  private final Map<ParsedStatement, TableSet> footprints = new IdentityHashMap<>(0);
 
   private boolean hasAnalyzedLock;
   private boolean hasProbedLock;
@@ -33,16 +38,20 @@ final class IndirectLocks {
 
   /** Inspects {@code batch}, and returns false if it should wait for an analysis. */
   boolean inspect(Batch batch, HomePlacement.Options options) {
+
     hasAnalyzedLock = false;
     hasProbedLock = false;
+    footprints.clear();
     boolean isAnalyzed = findAnalyzedLocks(batch);
-    if (!transaction.isReadOnly(session)
-        && ((!isAnalyzed && options.canAwaitAnalysis())
-            || (!probeLocks(batch) && options.canAwaitProbe()))) {
-      return false;
-    }
+    return transaction.isReadOnly(session)
+        || ((isAnalyzed || !options.canAwaitAnalysis())
+            && (probeLocks(batch) || !options.canAwaitProbe()));
+  }
+
+  /** Follows the end of a batch, whose statements can be large. */
+  void forgetBatch() {
     probes = null;
-    return true;
+    footprints.clear();
   }
 
   /** Whether the last batch locks rows that its text does not show. */
@@ -53,6 +62,11 @@ final class IndirectLocks {
   /** Whether it locks rows in a statement that no analysis is proven to describe. */
   boolean locksUnknownTables() {
     return hasProbedLock;
+  }
+
+  /** Returns an upper bound of the tables of {@code statement}, which is in the last batch. */
+  TableSet getFootprint(ParsedStatement statement) {
+    return footprints.getOrDefault(statement, TableSet.ALL);
   }
 
   /**
@@ -107,11 +121,12 @@ final class IndirectLocks {
     SessionAnalyses analyses = session.getAnalyses();
     List<ParsedStatement> statements = batch.getStatements();
     int resolvedCount = countResolvedStatements(batch);
+    boolean needsFootprints = transaction.isReadCommitted(session);
     boolean isKnown = true;
     for (int index = 0; index < statements.size(); index++) {
       ParsedStatement statement = statements.get(index);
       if (!mayLockRows(statement)
-          || statement.locksRows()
+          || (statement.locksRows() && (index < resolvedCount || !needsFootprints))
           || (index < resolvedCount && mayWriteRows(statement))) {
         continue;
       }
@@ -126,6 +141,12 @@ final class IndirectLocks {
                       statement, key -> LockProbe.createProbe(key, preparedText)));
       isKnown &= analysis != null;
       hasProbedLock |= analysis != null && analysis.locksRows();
+      if (needsFootprints
+          && analysis != null
+          && analysis.tables() != null
+          && !LockProbe.isBlock(statement)) {
+        footprints.put(statement, TableSet.copyOf(analysis.tables()));
+      }
     }
     return isKnown;
   }

@@ -333,6 +333,7 @@ public final class LeasePlacement implements HomePlacement {
     handoverTarget = null;
     current = BatchPlan.EMPTY;
     added = BatchPlan.EMPTY;
+    indirectLocks.forgetBatch();
     if (finish) {
       release();
     } else {
@@ -365,7 +366,8 @@ public final class LeasePlacement implements HomePlacement {
               isResolved ? analysis : Analysis.UNKNOWN,
               statement.locksRows()
                   || analysis.locksRows()
-                  || (!isResolved && indirectLocks.locksUnknownTables())));
+                  || (!isResolved && indirectLocks.locksUnknownTables()),
+              indirectLocks.getFootprint(statement)));
     }
     return BatchPlanner.planBatch(
             new BatchPlanner.BatchFacts(

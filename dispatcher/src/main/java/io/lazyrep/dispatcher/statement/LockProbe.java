@@ -11,9 +11,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Reduces a statement to its names, from which a replica tells whether it can reach {@code NOWAIT}
- * or {@code SKIP LOCKED}, or names a function or view with a locking clause. A probe is only
- * analyzed, and that needs no backend and no table lock.
+ * Reduces a statement to its names, from which a replica tells whether it can reach a locking
+ * clause, and predicts its tables. A probe is only analyzed, and that needs no backend and no table
+ * lock.
  */
 public final class LockProbe {
   private static final int MAX_NAME_COUNT = 5_000;
@@ -71,7 +71,8 @@ public final class LockProbe {
         .orElse("");
   }
 
-  private static boolean isBlock(ParsedStatement statement) {
+  /** Whether it is a {@code DO} block, whose commands its names do not show. */
+  public static boolean isBlock(ParsedStatement statement) {
     return streamTokens(statement.statement().text())
         .limit(1)
         .anyMatch(token -> token.isWord("do"));

@@ -85,7 +85,7 @@ class BatchPlannerTest {
     ParsedStatement statement = ParsedStatement.parse(Statement.of(text));
     return BatchPlanner.planBatch(
         new BatchPlanner.BatchFacts(
-            List.of(new BatchPlanner.StatementFacts(statement, analysis, false)),
+            List.of(new BatchPlanner.StatementFacts(statement, analysis, false, TableSet.ALL)),
             false,
             finish,
             finish),

@@ -120,7 +120,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
       source.send(
           new ReplicaResponse.Analyzed(
               analyze.requestId(),
-              table.equals("function")
+              table.equals("function") || words[0].equals("CALL")
                   ? Analysis.UNKNOWN
                   : new Analysis(
                       List.of("public." + table),

@@ -8,6 +8,7 @@ import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
+import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.StatementShape;
 import java.nio.charset.StandardCharsets;
@@ -61,6 +62,9 @@ public final class StatementAnalyzer {
   /** Incomplete while a schema change is applied. */
   private CompletableFuture<SchemaFacts> schema;
 
+  /** Loaded at its first use after each schema change. */
+  private @Nullable CompletableFuture<FootprintIndex> footprints;
+
   public StatementAnalyzer(
       Supplier<Catalog> catalog, DefinitionChanges changes, SchemaFacts schemaFacts) {
     this.changes = changes;
@@ -71,6 +75,7 @@ public final class StatementAnalyzer {
   /** Delays new analyses until {@code nextSchema} completes. */
   public void delayAnalyses(CompletableFuture<SchemaFacts> nextSchema) {
     schema = nextSchema;
+    footprints = null;
     running.clear();
   }
 
@@ -91,10 +96,32 @@ public final class StatementAnalyzer {
     return StatementFacts.UNKNOWN;
   }
 
-  /** Tells from the names in a statement whether {@link CodeIndex.Reach#takesLocks} holds. */
-  public CompletableFuture<Boolean> checkLocksRows(StatementProfile profile) {
-    return schema.thenApply(
-        facts -> facts.code().findReach(profile, profile.statement().text()).takesLocks());
+  /**
+   * Analyzes a statement by its names alone. The result has the tables of {@link FootprintIndex}.
+   *
+   * @param catalogConnection a superuser's
+   */
+  public CompletableFuture<Analysis> analyzeNames(
+      StatementProfile profile, BackendConnection catalogConnection) {
+    String text = profile.statement().text();
+    CompletableFuture<SchemaFacts> startSchema = schema;
+    if (footprints == null || footprints.isCompletedExceptionally()) {
+      footprints =
+          startSchema.thenCompose(facts -> FootprintIndex.load(catalogConnection, catalog.get()));
+    }
+    return footprints.thenCompose(
+        index ->
+            schema != startSchema
+                ? analyzeNames(profile, catalogConnection)
+                : CompletableFuture.completedFuture(
+                    Analysis.ofNames(
+                        isCall(profile) ? index.predictTables(text) : null,
+                        startSchema.join().code().findReach(profile, text).takesLocks())));
+  }
+
+  private static boolean isCall(StatementProfile profile) {
+    return SqlLexer.tokenize(profile.statement().text(), 1).stream()
+        .anyMatch(token -> token.isWord("call"));
   }
 
   /** Completes with the facts at the schema version that is current at that moment. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -282,6 +283,26 @@ public final class Catalog {
       }
     }
     return writes ? getLinks().expandWrite(tableSet) : List.copyOf(tableSet);
+  }
+
+  /** Lists the trees that the foreign keys of {@code rootName} check, in either direction. */
+  public Set<String> listLinkedTables(String rootName) {
+    return getLinks().listLinkedTables(rootName);
+  }
+
+  /** Lists the trees that the referential actions of a write of {@code rootName} can change. */
+  public Set<String> listCascadeTables(String rootName) {
+    return getLinks().listCascadeTables(rootName);
+  }
+
+  /** Passes the name and the root name of each table, also of a partitioned one. */
+  public void forEachTable(BiConsumer<TableName, String> consumer) {
+    for (CatalogRows rows : relations.values()) {
+      String rootName = rows.findRootName(treeRootNames);
+      if (rootName != null) {
+        consumer.accept(rows.relation().name(), rootName);
+      }
+    }
   }
 
   private TableLinks getLinks() {

@@ -62,6 +62,14 @@ final class TableLinks {
     }
   }
 
+  Set<String> listLinkedTables(String rootName) {
+    return linkedRoots.getOrDefault(rootName, Set.of());
+  }
+
+  Set<String> listCascadeTables(String rootName) {
+    return cascadeRoots.getOrDefault(rootName, Set.of());
+  }
+
   private static String getRootName(Catalog catalog, long oid) {
     return Objects.requireNonNull(catalog.findRootName(oid));
   }
@@ -82,8 +90,8 @@ final class TableLinks {
       if (opaqueRoots.contains(rootName)) {
         return null;
       } else if (visited.add(rootName)) {
-        tableSet.addAll(linkedRoots.getOrDefault(rootName, Set.of()));
-        written.addAll(cascadeRoots.getOrDefault(rootName, Set.of()));
+        tableSet.addAll(listLinkedTables(rootName));
+        written.addAll(listCascadeTables(rootName));
       }
     }
     return List.copyOf(tableSet);

@@ -159,10 +159,7 @@ public final class TransactionExecutor {
     if (profile.shape() == null
         && EnumSet.of(StatementKind.PROCEDURAL, StatementKind.QUERY, StatementKind.DML)
             .contains(profile.kind())) {
-      return services
-          .getAnalyzer()
-          .checkLocksRows(profile)
-          .thenApply(locksRows -> locksRows ? Analysis.UNKNOWN_LOCKING : Analysis.UNKNOWN);
+      return services.getAnalyzer().analyzeNames(profile, catalogConnection);
     }
     return services
         .getAnalyzer()

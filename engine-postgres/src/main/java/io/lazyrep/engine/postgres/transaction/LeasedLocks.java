@@ -13,6 +13,7 @@ import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ExecutionErrors;
+import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.home.HeldLocks;
 import io.lazyrep.engine.postgres.home.InPlaceCommitter;
 import io.lazyrep.engine.postgres.home.LeasedWritesets;
@@ -52,6 +53,8 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
   /** Above 64 subtransactions in one backend, every snapshot of the server needs pg_subtrans. */
   private static final int MAX_OPTIONAL_SAVEPOINTS = 16;
 
+  private static final int MAX_STALE_STATEMENTS = 3;
+
   /** A statement that ignores its cancellation for this long loses its transaction. */
   private static final Duration UNDO_TIMEOUT = Duration.ofSeconds(1);
 
@@ -78,6 +81,7 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
   private OptionalLong undoStartNanos = OptionalLong.empty();
 
   private int savepointCount;
+  private int staleStatementCount;
 
   /** Present once it gives up its locks before its submission. */
   private @Nullable TableClosure closure;
@@ -338,14 +342,29 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
         runTables.isAll()
             && transaction.getExecutor().getError() == null
             && getConnection().getTransactionStatus() == 'T';
-    if (mayUseClosedTable && (!hasLockList || footprint.mayRunReleaseLocks())) {
+    if ((mayUseClosedTable && (!hasLockList || footprint.mayRunReleaseLocks()))
+        || ((canUndoRun() || transaction.canRepeatRun()) && hasOutdatedStatement())) {
       undoRun();
       return true;
-    } else if (!hasLockList || (!mayUseClosedTable && home.getLeasedTables().isAll())) {
+    }
+    // A schema change that begins during the remaining checks cannot affect the run.
+    transaction.getWriter().getEffects().checkCaptureAfterRun();
+    if (!hasLockList || (!mayUseClosedTable && home.getLeasedTables().isAll())) {
       return false;
     }
     transaction.continueAfter(readLocks(footprint), locks -> verifyLocks(locks, recheck));
     return true;
+  }
+
+  /** Whether a schema change during the run would otherwise abort the whole transaction. */
+  private boolean hasOutdatedStatement() {
+    PostgresException error = transaction.getExecutor().getError();
+    if (error != null && ExecutionErrors.isStaleStatement(error, getConnection())) {
+      getConnection().clearStatementCache();
+      // The error of a client's own PREPARE would occur again.
+      return staleStatementCount++ < MAX_STALE_STATEMENTS;
+    }
+    return transaction.getWriter().getEffects().mayRunMissRows();
   }
 
   private CompletableFuture<HeldLocks> readLocks(FootprintTracker footprint) {

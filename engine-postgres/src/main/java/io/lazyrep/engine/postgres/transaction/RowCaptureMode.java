@@ -116,10 +116,13 @@ final class RowCaptureMode {
   /**
    * A schema change that overlaps a run can give its statements effects that their analysis lacks.
    */
+  boolean mayRunMissRows() {
+    return trustedFacts.stream().anyMatch(facts -> !facts.validity().hasSameWrites());
+  }
+
+  /** {@code hasSchemaChanged} is false for a run that was undone. */
   void afterRun(boolean hasSchemaChanged) {
-    for (StatementFacts facts : trustedFacts) {
-      mayHaveMissedRows |= hasSchemaChanged && !facts.validity().hasSameWrites();
-    }
+    mayHaveMissedRows |= hasSchemaChanged && mayRunMissRows();
     trustedFacts.clear();
   }
 

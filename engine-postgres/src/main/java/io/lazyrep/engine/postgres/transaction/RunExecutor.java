@@ -16,6 +16,7 @@ import io.lazyrep.engine.postgres.session.ParameterChanges;
 import io.lazyrep.engine.postgres.session.SessionVariables;
 import io.lazyrep.pgwire.FrontendMessages;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -255,6 +256,7 @@ final class RunExecutor implements ReplyCollector.Listener {
   void discardRun() {
     replies.takeOutput();
     variables.undoFrom(0);
+    Objects.requireNonNull(writer.getEffects().getCaptureMode()).afterRun(false);
     finisher = null;
   }
 

@@ -275,13 +275,21 @@ final class TransactionEffects {
     return captureMode;
   }
 
+  /** Whether the current run can have written rows that its capture lacks. */
+  boolean mayRunMissRows() {
+    return captureMode != null && hasSchemaChangedInRun() && captureMode.mayRunMissRows();
+  }
+
+  private boolean hasSchemaChangedInRun() {
+    return services.isSchemaChanging() || backend.schemaEpoch != services.getSchemaEpoch();
+  }
+
   /** Must follow each run. Returns false if the transaction's writeset could lack rows. */
   boolean checkCaptureAfterRun() {
     if (captureMode == null) {
       return true;
     }
-    captureMode.afterRun(
-        services.isSchemaChanging() || backend.schemaEpoch != services.getSchemaEpoch());
+    captureMode.afterRun(hasSchemaChangedInRun());
     return capture == null || !captureMode.mayHaveMissedRows();
   }
 

@@ -319,6 +319,24 @@ class LeaseTest extends SharedReplica {
         .containsOnly(replica.getVersion());
   }
 
+  @Test
+  void runThatOverlapsAGlobalSchemaChangeIsUndone() {
+    LeasedAttempt holder = begin(increment(1));
+    LeasedAttempt waiter = begin("INSERT INTO orders VALUES (1)");
+    waiter.send(increment(1));
+    waitForLockWait(increment(1));
+
+    session.query("CREATE FUNCTION get_price() RETURNS int RETURN 1");
+    holder.transaction.call(EngineTransaction::abort);
+
+    assertThat(waiter.transaction.awaitResult().getOutcome())
+        .isEqualTo(new Outcome.LeaseRefused(Outcome.LeaseRefused.Reason.OUTDATED_ANALYSIS));
+    waiter.transaction.query(increment(1));
+    waiter.commit(waiter.submit());
+    assertThat(session.query("SELECT id, sum(value) FROM orders JOIN seats USING (id) GROUP BY id"))
+        .containsExactly("1|1");
+  }
+
   /** It would commit ahead of the holder, whose keys are not certified. */
   @ParameterizedTest
   @CsvSource({"UPDATE seats SET value = 5, 40001", "INSERT INTO orders VALUES (1), ok"})
