@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,18 +50,11 @@ class SchemaUpgradeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void installsTheObjectsOfANewDatabase(int formatVersion, @TempDir Path directory)
       throws Exception {
-    String script = readScript(formatVersion);
     try (TestPostgres postgres = new TestPostgres(directory)) {
-      Connector connector = postgres.createConnector("lazyrep");
-      postgres.await(
-          () -> SchemaInstaller.createDatabase(connector, TestPostgres.createCluster(Map.of())));
-      BackendConnection connection =
-          postgres.await(
-              () -> connector.connectAsSuperuser(SessionSettings.createApplierSettings(100)));
-      postgres.await(() -> connection.executeScript(script));
+      installFormat(postgres, formatVersion);
 
       List<String> objects = installAndListObjects(postgres);
       assertThat(expectedObjects)
@@ -68,6 +62,54 @@ class SchemaUpgradeTest {
           .filteredOn(object -> !objects.contains(object))
           .isEmpty();
     }
+  }
+
+  @Test
+  void migratesTheIdentityTriggersOfFormat4(@TempDir Path directory) throws Exception {
+    try (TestPostgres postgres = new TestPostgres(directory)) {
+      BackendConnection connection = installFormat(postgres, 4);
+      postgres.await(
+          () ->
+              connection.executeScript(
+                  """
+                  CREATE TABLE public.orders (id int GENERATED ALWAYS AS IDENTITY);
+                  SELECT lazyrep_internal.install_identity_triggers('public.orders'::regclass, true)
+                  """));
+      assertThat(listTriggerFunctions(postgres, connection))
+          .containsExactly("replace_identity", "replace_identity");
+
+      List<String> objects = installAndListObjects(postgres);
+      assertThat(listTriggerFunctions(postgres, connection))
+          .containsExactly("lease_identity_values", "lease_identity_values");
+      assertThat(objects)
+          .filteredOn(object -> object.contains("identit") || object.contains("refresh_storage"))
+          .isSubsetOf(expectedObjects);
+    }
+  }
+
+  private static List<String> listTriggerFunctions(
+      TestPostgres postgres, BackendConnection connection) {
+    String sql =
+        """
+        SELECT proname FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+        WHERE tgrelid = 'public.orders'::regclass AND tgname ~ 'identity'
+        """;
+    return postgres.await(() -> connection.query(sql)).rows().stream()
+        .map(row -> row.getString(0))
+        .toList();
+  }
+
+  private static BackendConnection installFormat(TestPostgres postgres, int formatVersion)
+      throws IOException {
+    String script = readScript(formatVersion);
+    Connector connector = postgres.createConnector("lazyrep");
+    postgres.await(
+        () -> SchemaInstaller.createDatabase(connector, TestPostgres.createCluster(Map.of())));
+    BackendConnection connection =
+        postgres.await(
+            () -> connector.connectAsSuperuser(SessionSettings.createApplierSettings(100)));
+    postgres.await(() -> connection.executeScript(script));
+    return connection;
   }
 
   private static List<String> installAndListObjects(TestPostgres postgres) {

@@ -5,7 +5,8 @@ REVOKE ALL ON FUNCTION
     lazyrep_internal.capture_plain_text_row,
     lazyrep_internal.capture_truncate, lazyrep_internal.on_ddl_start, lazyrep_internal.on_drop,
     lazyrep_internal.on_table_rewrite, lazyrep_internal.on_ddl_end,
-    lazyrep_internal.refuse_ddl_in_row_expression, lazyrep_internal.on_index_build_end
+    lazyrep_internal.refuse_ddl_in_row_expression, lazyrep_internal.on_index_build_end,
+    lazyrep_internal.renumber_objects
 FROM PUBLIC;
 
 -- Event triggers fire in the order of their names.
