@@ -12,6 +12,7 @@ import io.lazyrep.system.support.SharedClusters;
 import io.lazyrep.system.support.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -63,6 +64,29 @@ class SequenceLeaseTest {
           .isEqualTo("1 false");
     }
     assertFails(first, "SELECT currval('items_id_seq')", "55000");
+  }
+
+  @Test
+  void anInsertWithoutKeysSkipsNoValueAfterATruncation() throws Exception {
+    String insertSql = "INSERT INTO items (parent_id) VALUES (0) RETURNING id";
+    execute(first, "CREATE TABLE lag_marker (id int)");
+    Connection lagging = cluster.getStatus().lease().homeId().equals("replica-1") ? second : first;
+    Connection other = lagging == first ? second : first;
+    int valueCount = 10;
+    for (int index = 0; index < valueCount; index++) {
+      execute(lagging, insertSql);
+    }
+    CompletableFuture<String> insertion;
+    try (AutoCloseable hold =
+        cluster.holdApply(lagging == first ? "replica-1" : "replica-2", "public.lag_marker")) {
+      execute(other, "INSERT INTO lag_marker VALUES (1)");
+      execute(other, "TRUNCATE items");
+      cluster.waitUntil("no table is leased", () -> cluster.getStatus().lease().tables().isEmpty());
+      insertion = startStatement(lagging, insertSql);
+      assertThat(insertion).failsWithin(Duration.ofSeconds(1));
+    }
+    assertThat(insertion.get()).isEmpty();
+    assertThat(queryValue(other, "SELECT id FROM items")).isEqualTo("" + (valueCount + 1));
   }
 
   @Test

@@ -34,6 +34,10 @@ final class ConstraintDependencies {
     List<ScopeKey> keys = new ArrayList<>();
     if (dml.command() == SimpleDml.Command.INSERT) {
       table.keys().constraintKeys().forEach(key -> keys.add(findScopeKey(table, key, table, key)));
+      if (keys.isEmpty() && tree.draw != null) {
+        // It would conflict with an earlier TRUNCATE that its snapshot lacks, and skip a value.
+        keys.add(createTableKey(table.rootName()));
+      }
       table.keys().referenceKeys().forEach(key -> keys.add(findParentKey(table, key, catalog)));
       return new Analysis.ConstraintChecks(true, keys);
     }
