@@ -5,11 +5,21 @@ fails, or became read-only after writing a temporary table too. `COMMIT` succeed
 
 **Cause.** The local commit, which runs the cursor's query and stores the position, follows the verdict.
 
-**Fix.** `check_local_commit` precedes the submission, and refuses the read-only case with 0A000. `try_held_cursors`
-then runs each new scrollable held cursor to its end as a trial, and restores its position. An error fails the commit as on PostgreSQL. A cursor
-that is not scrollable, or that calls an advisory lock function, gets 0A000. Unlike the failed attempt below, the trial is read-only, rolls
-its subtransaction back, hides notices, skips failed cursors and has no `statement_timeout`. A volatile query that fails only in its second
-run still ends the session, and so does a failing cursor in a transaction without writes that has called `lazyrep.transaction_id()`.
+**Fix.** `check_local_commit` precedes the submission, and refuses the read-only case with 0A000. `HeldCursors` runs each new held
+cursor before the writeset is built, once and read-only, and declares it again over the stored rows. `COMMIT` then only copies those.
+The dispatcher tells the engine whether a transaction without a writeset is certified. If not, the cursor stays as it is.
+
+| what the new cursor must keep | how |
+|---|---|
+| Names, types and modifiers of its columns | The agent describes the portal. Each row is stored as one `record`, and `unnest` accepts binary-coercible types. That covers domains, and `void` through a cast to a private domain. |
+| The position with `SCROLL` | `MOVE BACKWARD ALL` is a rewind that returns it. |
+| The position without `SCROLL`, for `FETCH ABSOLUTE` | No function tells it, and a failed move ends the cursor. At the end, a move fails exactly if its target is not after the end. So the agent counts down from the rows in the command tags plus 20,000. Beyond that bound the commit gets 0A000. |
+| Its text in `pg_cursors` | A comment in the new declaration, which the view decodes |
+
+It loses the table ids of its columns in the row description, and its `creation_time`.
+
+**The first fix** ran a scrollable cursor as a trial in a subtransaction, and refused all others. A join beside writes thus got 0A000, and
+a query that failed only in its second run still committed and ended the session. Under the lease it also ended the epoch.
 
 **Failed attempt.** The check ran each new scrollable held cursor to its end and moved it back. A model that retested
 it found that this stored the query's side effects three times, and failed valid commits after a failed `FETCH` or by
@@ -24,18 +34,18 @@ A fourth was also tried only on plain PostgreSQL 15. The agent would send `COMMI
 its own whose query queues a deferred trigger. That trigger fires after all cursors have run, once each, and not at all if one
 fails, so it could wait for the verdict and store the position. But the transaction must then stay writable, and
 `SET TRANSACTION READ ONLY` is what keeps a cursor's query from changing roles or sending notifications outside the writeset.
-It was not built, because a gap in a replacement for that guard would make replicas differ.
+A query could also close the agent's cursor, and so commit without a verdict. It was not built.
 
-A fifth design would need no refusal, and is only reasoned. A portal that `COMMIT` has stored should survive an abort later in that commit.
+A fifth design is only reasoned. A portal that `COMMIT` has stored should survive an abort later in that commit.
 So the agent could send a `COMMIT` that is certain to fail after the cursors have run, and submit the writeset afterwards. That
-loses the transaction's temporary writes, and releases its locks before the verdict, which the home cannot combine with a local commit yet.
+loses the transaction's temporary writes, and releases its locks before the verdict, which would abort their waiters.
 
 **A stopped replica.** The same model found that such a lock call stopped the replica's applier: the dispatcher
 aborted the attempt without an answer, the agent ignored an abort during a commit, and the backend waited forever. An
 abort or a failed call now cancels the backend's commit, and the applier then applies the writeset itself.
 
-**Cost** (reasoned, not measured). One round trip to the backend in a transaction with both permanent and local effects. The query of its
-new held cursor runs twice.
+**Cost** (reasoned, not measured). Three round trips to the backend for each new held cursor of a certified transaction, and up to three
+more copies of its rows.
 
-**Tests.** `HeldCursorCommitTest` and `PostgresSessionTest.refusesReadOnlyModeAfterPermanentAndTemporaryWrites`.
-`test_failing_held_cursor_commits.py` has the errors.
+**Tests.** `HeldCursorCommitTest`, `test_failing_held_cursor_commits.py` and
+`PostgresSessionTest.refusesReadOnlyModeAfterPermanentAndTemporaryWrites`.

@@ -31,6 +31,15 @@ the `cstring` argument, and a `name` result in place of a `cstring`. It refused 
 - `update_address_casts` gives the refusing casts to the base and composite types of users.
 - Code that uses `ctid` cannot build a `tid` column from JSON or XML.
 
-The first and the last rule read text. A routine that gets its whole query, or the name `ctid`, from data is not seen.
+The first and the last rule read text, so they missed a routine that gets its query, a condition or the name `ctid` from data.
 
-**Tests.** `IndirectValuesTest`, and `test_stored_ctid_in_dynamic_sql.py`.
+**Third fix.** The trace of dynamic SQL already shows each statement that a routine parses. `DynamicAddressCheck` analyzes those
+texts like code, and refuses a transaction that both uses `ctid` and has a literal, bound or stored `tid`. A selected `ctid` that a
+routine has spliced is a literal too, and no text shows its origin. So the check applies only if `DynamicTexts` cannot prove
+that data supplies no more than quoted values, tables and limits. Refusing every traced use of `ctid` was not built, because a stored query
+that deletes in batches by `ctid` is ordinary SQL.
+
+**Cost (reasoned).** A routine that executes data cannot also splice a selected `ctid`, and must pass it with `USING`. Each of its
+statements is tokenized once more.
+
+**Tests.** `IndirectValuesTest`, `test_stored_ctid_in_dynamic_sql.py` and `test_stored_ctid_in_stored_query.py`.

@@ -38,6 +38,34 @@ twice in the experiment. The statement's text selects the spare values for that.
 continues in the storage. The agent accepts that only if the count of storage reads proves consecutive values, and the
 certifier then grants the same ones. Otherwise the transaction gets `40001`.
 
+## Draws that no trigger reports
+
+At first only the row trigger reported `currval`, and the end of a run returned every other value. A row can skip that trigger:
+an earlier trigger returns `NULL`, the `WHERE` clause of `COPY` rejects it, it belongs to a temporary child, or it fails. Client code
+had then seen the value, and the next statement drew it again.
+
+| option | result |
+|---|---|
+| Make our trigger the first | Covers one of the four cases. Not built. |
+| An `AFTER STATEMENT` trigger | It does not fire after an error, also not inside an exception handler, and every plain insert would call it. Not built. |
+| Discard the rest of a lease after each error | A unique violation in a table with a trigger would leave a gap that one server has not. Not built. |
+| **Read `currval` before the return, and discard the rest if that is impossible** | Chosen: `NativeDrawReader`. |
+
+`currval` survives a rollback, but a failed transaction runs no query. So the agent rolls back to the innermost savepoint, or with
+`ROLLBACK AND CHAIN`, reads it, and fails again. It discards the lease after an abort, and for a savepoint whose name the server could
+have converted or truncated. A successful transaction without client code skips the read: its only unreported draw is that of a row
+which `UPDATE` has found deleted, and nothing can observe that value.
+
+`nextval`, a read of `last_value`, `ALTER` and `TRUNCATE` report first too. I had missed the last two, and a lone client got `40001`:
+new storage makes the count of reads useless as a proof. That error remains for a routine that skips a row and then runs
+`TRUNCATE ... RESTART IDENTITY`.
+
+## A gap without concurrency
+
+`RandomSequences` with seed 2 skipped one value. An `INSERT` into a table without a unique key depended on no scope, so it ran on
+a replica that lacked an earlier `TRUNCATE`. Certification aborted it, and the retry drew again. Such an `INSERT` now waits for its
+table if it draws, like one whose key is drawn. The cost of that wait was not measured.
+
 ## Costs
 
 - A lease must exist before the row does. A plain single-row `INSERT` leases one value, and a plain statement with explicit
@@ -45,7 +73,7 @@ certifier then grants the same ones. Otherwise the transaction gets `40001`.
   concurrently the return fails, and the value is a gap.
 - Each fill leaves a dead row in `pg_sequence`, 84 bytes if nothing prunes it.
 - The storage is left at the end of the lease. The agent moves it back with the return, because `ALTER ... MAXVALUE` checks it.
-- A row that fails before any trigger or sequence function has run leaves no gap, because its draw is never reported.
+- A run that has a native lease takes one more round trip to its backend if it fails, or if its transaction has run a client's code.
 - A bigint sequence skips its first value if no bigint precedes it.
 
 ## Not changed
