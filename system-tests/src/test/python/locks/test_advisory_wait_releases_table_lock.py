@@ -1,7 +1,7 @@
 """A transaction must keep its table lock while it waits for an advisory lock.
 
-Trigger: with dispatcher.deadlock_timeout_ms = 500, a transaction locks a table and then waits for an advisory lock
-  whose holder is idle. Another session writes the table.
+Trigger: a transaction locks a table and then waits for an advisory lock whose holder is idle.
+  Another session writes the table.
 Expected: the writer waits, and both commit.
 Former cause: no deadlock search saw a commit that waited for a fence, so the wait released the fences.
 """
@@ -15,12 +15,11 @@ from support.lock_release import LIST_WAITERS_SQL
 from support.sql import execute, try_execute
 from support.waiting import wait_for_result
 
-DEADLOCK_TIMEOUT_MS = 500
-# It also exceeds the idle timeout of a brief lease.
-WAIT_SECONDS = 4
+# It exceeds the idle timeout of a busy table's lease, and the time after which an unused lease ends.
+WAIT_SECONDS = 6
 
 
-@pytest.mark.cluster(dispatchers=1, settings={"dispatcher.deadlock_timeout_ms": DEADLOCK_TIMEOUT_MS})
+@pytest.mark.cluster(dispatchers=1)
 def test_advisory_wait_releases_table_lock(cluster):
     cluster.retry_transaction("CREATE TABLE seats (id int PRIMARY KEY)")
     holder, waiter, writer = cluster.connect(), cluster.connect(), cluster.connect()

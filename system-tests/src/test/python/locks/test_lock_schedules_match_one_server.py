@@ -89,6 +89,8 @@ def list_schedules():
     yield "routine_waits_for_writer_away", [
         *write_away, f"waiter: {READ_COMMITTED}; SELECT sell_seat(); COMMIT", "worker: INSERT INTO sales VALUES ('A')",
         "holder: ROLLBACK", "waiter: SELECT"]
+    yield "view_lock_waits_for_writer_away", [
+        *write_away, *list_steps("locker", "BEGIN", "LOCK outer_view IN EXCLUSIVE MODE"), "holder: COMMIT", "locker: COMMIT"]
     for name, statements in INDIRECT_LOCKS.items():
         yield f"indirect_locks_away-{name}", [
             *list_steps_away("holder", "SELECT 1"), *list_steps("holder", *statements),

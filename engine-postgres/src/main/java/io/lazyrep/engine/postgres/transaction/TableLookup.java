@@ -28,7 +28,7 @@ public final class TableLookup {
    */
   private static final String QUERY =
       """
-      WITH login AS (SELECT oid FROM lazyrep_internal.role_keys WHERE role_key = $1::text),
+      WITH RECURSIVE login AS (SELECT oid FROM lazyrep_internal.role_keys WHERE role_key = $1::text),
       actor AS (
         SELECT oid, array_replace($3::text[], '$user', rolname::text) AS schemas FROM pg_authid
         WHERE oid = coalesce((SELECT oid FROM pg_authid WHERE rolname = $2::name), (TABLE login))),
@@ -40,13 +40,20 @@ public final class TableLookup {
         WHERE named.relname = $4::name AND CASE
           WHEN c.relpersistence = 't' THEN $5::boolean AND pg_has_role((TABLE login), c.relowner, 'MEMBER')
           ELSE schemas = '{}' OR schemas = ARRAY[nspname::text]
-            OR (nspname = ANY (schemas) AND has_schema_privilege(actor.oid, n.oid, 'USAGE')) END)
-      SELECT nspname || '.' || relname FROM candidates c
-      WHERE rank = 1 AND relpersistence <> 't' AND EXISTS (
-        SELECT FROM pg_authid r WHERE pg_has_role((TABLE login), r.oid, 'MEMBER')
-          AND (r.oid IN (relowner, nspowner) OR has_any_column_privilege(r.oid, c.oid, 'REFERENCES')
-            OR has_table_privilege(r.oid, c.oid, 'UPDATE, DELETE, TRUNCATE, TRIGGER'
-              || CASE WHEN current_setting('server_version_num')::int >= 170000 THEN ', MAINTAIN' ELSE '' END)))
+            OR (nspname = ANY (schemas) AND has_schema_privilege(actor.oid, n.oid, 'USAGE')) END),
+      locked AS (
+        SELECT oid FROM candidates c
+        WHERE rank = 1 AND relpersistence <> 't' AND EXISTS (
+          SELECT FROM pg_authid r WHERE pg_has_role((TABLE login), r.oid, 'MEMBER')
+            AND (r.oid IN (relowner, nspowner) OR has_any_column_privilege(r.oid, c.oid, 'REFERENCES')
+              OR has_table_privilege(r.oid, c.oid, 'UPDATE, DELETE, TRUNCATE, TRIGGER'
+                || CASE WHEN current_setting('server_version_num')::int >= 170000 THEN ', MAINTAIN' ELSE '' END)))
+        -- The lock of a view covers its relations.
+        UNION
+        SELECT refobjid FROM locked JOIN pg_class v USING (oid) JOIN pg_rewrite r ON ev_class = v.oid
+          JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid
+        WHERE v.relkind = 'v' AND ev_type = '1' AND refclassid = 'pg_class'::regclass)
+      SELECT nspname || '.' || relname FROM locked JOIN pg_class USING (oid) JOIN pg_namespace n ON n.oid = relnamespace
       """;
 
   private TableLookup() {}
