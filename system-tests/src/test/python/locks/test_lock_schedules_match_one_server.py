@@ -43,11 +43,18 @@ INDIRECT_LOCKS = {
     "cursor": ["DECLARE locker CURSOR FOR TABLE outer_view", "FETCH locker"],
     "nested_function": ["SELECT call_lock_seat()"],
     "block": ["DO 'BEGIN PERFORM FROM seats WHERE id = 1 FOR UPDATE; END'"],
+    "dynamic_sql": ["DO $$BEGIN EXECUTE 'TABLE seats FOR UPDATE'; END$$"],
     "table_lock_in_procedure": ["CALL lock_seats()"],
 }
-UNCOMMITTED_LOCKS = {
+# No replica knows their code.
+PRIVATE_LOCKS = {
     "new_function": ["CREATE FUNCTION take_seat() RETURNS int LANGUAGE sql AS 'TABLE inner_view'", "SELECT take_seat()"],
     "new_view": ["CREATE VIEW new_view AS SELECT id FROM seats FOR UPDATE NOWAIT", "TABLE new_view"],
+}
+PINNED_LOCKS = {
+    "temporary_function": ["CREATE FUNCTION pg_temp.take_seat() RETURNS int LANGUAGE sql AS 'SELECT id FROM seats FOR SHARE'",
+                           "SELECT pg_temp.take_seat()"],
+    "temporary_table": ["CREATE TEMP TABLE scratch (id int)", "SELECT call_lock_seat()"],
 }
 # Each copies the holds, waits for seat 1, and then empties the holds.
 ARCHIVE_JOBS = {
@@ -96,10 +103,16 @@ def list_schedules():
             *list_steps_away("holder", "SELECT 1"), *list_steps("holder", *statements),
             *list_steps("waiter", "BEGIN", *statements),
             "holder: ROLLBACK", "waiter: ROLLBACK"]
-    for name, statements in (INDIRECT_LOCKS | UNCOMMITTED_LOCKS).items():
+    for name, statements in (INDIRECT_LOCKS | PRIVATE_LOCKS).items():
         yield f"indirect_lock_beside_holder-{name}", [
             *list_steps_away("waiter", "SELECT 1"), *list_steps("holder", "BEGIN", "TABLE seats FOR UPDATE"),
             *list_steps("waiter", *statements), "holder: ROLLBACK", "waiter: ROLLBACK"]
+    for name, statements in PRIVATE_LOCKS.items():
+        yield f"private_lock_beside_writer_away-{name}", [
+            *write_away, *list_steps("waiter", "BEGIN", *statements), "holder: ROLLBACK", "waiter: ROLLBACK"]
+    for name, statements in PINNED_LOCKS.items():
+        yield f"pinned_lock_beside_writer_away-{name}", [
+            *write_away, *list_steps("waiter", *statements), "holder: ROLLBACK", "waiter: DISCARD TEMP"]
     # The last two kinds have the anomalies of one server, which certification prevented before the lease.
     for name, sql in ARCHIVE_JOBS.items():
         yield f"copy_before_table_lock-{name}", [

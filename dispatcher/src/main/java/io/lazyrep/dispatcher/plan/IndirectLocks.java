@@ -34,6 +34,10 @@ final class IndirectLocks {
   IndirectLocks(SessionContext session, Transaction transaction) {
     this.session = session;
     this.transaction = transaction;
+    if (session.getPinnedReplica() == null) {
+      // The earlier definitions are committed or rolled back.
+      session.getPrivateCode().clear();
+    }
   }
 
   /** Inspects {@code batch}, and returns false if it should wait for an analysis. */
@@ -115,30 +119,32 @@ final class IndirectLocks {
 
   /** Returns false if a probe has no analysis yet. */
   private boolean probeLocks(Batch batch) {
-    if (session.getPinnedReplica() != null) {
+    // At READ COMMITTED, whatever can run private code leases all tables.
+    boolean needsFootprints = transaction.isReadCommitted(session);
+    if (needsFootprints && session.getPinnedReplica() != null) {
       return true;
     }
     SessionAnalyses analyses = session.getAnalyses();
     List<ParsedStatement> statements = batch.getStatements();
     int resolvedCount = countResolvedStatements(batch);
-    boolean needsFootprints = transaction.isReadCommitted(session);
     boolean isKnown = true;
     for (int index = 0; index < statements.size(); index++) {
       ParsedStatement statement = statements.get(index);
+      session.getPrivateCode().addDefinition(statement);
       if (!mayLockRows(statement)
           || (statement.locksRows() && (index < resolvedCount || !needsFootprints))
           || (index < resolvedCount && mayWriteRows(statement))) {
         continue;
       }
-      String preparedText =
-          LockProbe.findPreparedText(statement, statements.subList(0, index), session.getState());
+      String code =
+          LockProbe.findPreparedText(statement, statements.subList(0, index), session.getState())
+              + (needsFootprints ? "" : session.getPrivateCode().findCode(statement));
       probes = probes == null ? new IdentityHashMap<>() : probes;
       Analysis analysis =
-          RowLocking.scanText(preparedText) != RowLocking.NONE
+          RowLocking.scanText(code) != RowLocking.NONE
               ? Analysis.UNKNOWN_LOCKING
               : analyses.findProbeAnalysis(
-                  probes.computeIfAbsent(
-                      statement, key -> LockProbe.createProbe(key, preparedText)));
+                  probes.computeIfAbsent(statement, key -> LockProbe.createProbe(key, code)));
       isKnown &= analysis != null;
       hasProbedLock |= analysis != null && analysis.locksRows();
       if (needsFootprints

@@ -26,6 +26,7 @@ import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.statement.CommandParser;
 import io.lazyrep.dispatcher.statement.Identifiers;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
+import io.lazyrep.dispatcher.statement.PrivateCode;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import java.util.HashMap;
 import java.util.List;
@@ -63,6 +64,7 @@ public final class SessionContext implements SessionAnalyses.NameContext {
   private String lastReplicaId = "";
   private boolean usesObjectIds;
   private boolean prefersHome;
+  private final PrivateCode privateCode = new PrivateCode();
   private final RetryLeases retryLeases = new RetryLeases();
   private @Nullable SocketAddresses addresses;
   private long ownNotificationVersion;
@@ -304,6 +306,10 @@ public final class SessionContext implements SessionAnalyses.NameContext {
 
   public ContentionControl.LastFailure getLastFailure() {
     return lastFailure;
+  }
+
+  public PrivateCode getPrivateCode() {
+    return privateCode;
   }
 
   public SessionId getId() {
