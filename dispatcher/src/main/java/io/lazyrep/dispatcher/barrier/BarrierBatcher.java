@@ -148,9 +148,9 @@ public final class BarrierBatcher {
     grantListener = listener;
   }
 
-  /** Returns the time since the sending of the latest round that has been answered. */
-  public long getAgeNanos() {
-    return scheduler.getNanoTime() - lastAnsweredSendNanos;
+  /** When the latest round that has been answered was sent. */
+  public long getLastAnsweredSendNanos() {
+    return lastAnsweredSendNanos;
   }
 
   private void reportGrants(List<LeaseGrant> grants) {

@@ -91,7 +91,7 @@ final class RunDispatcher {
               new HomePlacement.Options(
                   nowNanos - arrivalNanos < MAX_ANALYSIS_WAIT_NANOS,
                   canAwaitProbe(),
-                  repeatability.canMove(),
+                  repeatability::canMove,
                   preconditions.hasBarrier()));
     } catch (SqlErrorException refusal) {
       execution.fail(refusal.getError());
@@ -227,7 +227,7 @@ final class RunDispatcher {
   private void renewSnapshot() {
     Attempt open = transaction.getAttempt();
     if (transaction.awaitsReplay()
-        || transaction.getPlacement().mustReplace(batch, open, repeatability.canMove())) {
+        || transaction.getPlacement().mustReplace(batch, open, repeatability::canMove)) {
       replaceAttempt();
     } else if (TransactionReplay.isApplicable(transaction, batch)) {
       createReplay().start(batch);

@@ -95,7 +95,7 @@ final class Speculation implements Attempt.Listener {
     }
     if (!cluster.leases().getHomeId().isEmpty() && session.canChangeReplica()) {
       HomePlacement placement = transaction.getPlacement();
-      if (placement.plan(batch, finish, new HomePlacement.Options(false, false, true, false))
+      if (placement.plan(batch, finish, new HomePlacement.Options(false, false, () -> true, false))
               != HomePlacement.Requirement.NONE
           || placement.isAtHome()) {
         return null;

@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * drain those elsewhere. No replay then follows, and the client's next message gets 40001.
  */
 final class HeldLocks implements LeaseTracker.Holder {
-  /** A busy dispatcher always has a newer barrier, so its commits wait for none. */
-  private static final long MAX_COMMIT_BARRIER_AGE_NANOS = 50_000_000;
-
   private final ClusterAccess cluster;
   private final LeaseTracker leases;
   private final SessionContext session;
@@ -70,7 +67,7 @@ final class HeldLocks implements LeaseTracker.Holder {
 
   /** Whether a barrier must precede its commit, which the certifier checks only for conflicts. */
   boolean mayHaveMissedGrant() {
-    return mayHoldLocks() && cluster.barriers().getAgeNanos() > MAX_COMMIT_BARRIER_AGE_NANOS;
+    return mayHoldLocks() && leases.mayHaveMissedGrant(heldTables);
   }
 
   /** Whether a drain of {@code tables} waits for it. A read lock's drain waits only for writers. */

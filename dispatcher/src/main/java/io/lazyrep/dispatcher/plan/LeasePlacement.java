@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -114,16 +115,23 @@ public final class LeasePlacement implements HomePlacement {
         && cluster.getNanoTime() - batchStartNanos < MAX_BRIEF_LEASE_WAIT_NANOS) {
       return Requirement.LEASE_RELEASE;
     }
-    if (startHandover(options.canMove())) {
+    if ((current.needsHome() || followsLease(current)) && startHandover(options.canMove())) {
       return Requirement.HOME;
     }
-    Need batchNeed = findNeed(batch, options.canMove() && !isPossibleReader(batch));
+    Need batchNeed = findNeed(batch, options.canMove());
     need = batchNeed.compareTo(need) > 0 ? batchNeed : need;
     if (!needsHome()) {
-      if (!finish && !transaction.isReadOnly(session)) {
+      if (finish && !options.hasBarrier() && locks.mayHaveMissedGrant()) {
+        return Requirement.BARRIER;
+      } else if (!finish && !transaction.isReadOnly(session)) {
         prediction.addBatch(batch, transaction.history.isBeforeSnapshot());
       }
-      return Requirement.NONE;
+      Attempt open = transaction.findAttempt();
+      return open != null
+              && followsPrediction(batch, open, options.canMove())
+              && startHandover(options.canMove())
+          ? Requirement.HOME
+          : Requirement.NONE;
     }
     // It can wait for a lock there, and snapshot isolation takes its snapshot before that.
     if (transaction.leaveOptimisticLevel(session)) {
@@ -177,7 +185,7 @@ public final class LeasePlacement implements HomePlacement {
   }
 
   @Override
-  public boolean mustReplace(Batch batch, Attempt open, boolean canMove) {
+  public boolean mustReplace(Batch batch, Attempt open, BooleanSupplier canMove) {
     if (open.hasEnded() || batch.continuesCopy() || (!batch.needsSnapshot() && !needsHome())) {
       return false;
     }
@@ -188,17 +196,24 @@ public final class LeasePlacement implements HomePlacement {
     if (needsHome()) {
       // Only an attempt that starts under the lease takes its snapshot after LOCK TABLE.
       boolean cannotJoin =
-          open.isReadCommitted() || (canMove && transaction.history.isBeforeSnapshot());
+          open.isReadCommitted()
+              || (canMove.getAsBoolean() && transaction.history.isBeforeSnapshot());
       return !open.isUnderLease() && (cannotJoin || open.getReplica() != findReplica());
     }
-    // A move can change the snapshot or fail, so a prediction alone never moves a reader or a lock
-    // holder.
+    return followsPrediction(batch, open, canMove);
+  }
+
+  /**
+   * A move can change the snapshot or fail, so a prediction alone never moves a reader or a lock
+   * holder.
+   */
+  private boolean followsPrediction(Batch batch, Attempt open, BooleanSupplier canMove) {
     ReplicaConnection predicted = findReplica();
     return predicted != null
         && predicted != open.getReplica()
-        && canMove
         && batch.isUpdate()
-        && !locks.mayHoldLocks();
+        && !locks.mayHoldLocks()
+        && canMove.getAsBoolean();
   }
 
   @Override
@@ -382,21 +397,23 @@ public final class LeasePlacement implements HomePlacement {
         .merge(added);
   }
 
-  /** Returns whether the home should come to the transaction, because that cannot go home. */
-  private boolean startHandover(boolean canMove) {
+  /**
+   * Returns whether the home should come to the transaction. Any replay can differ, so an idle home
+   * is asked even if {@code canMove} holds.
+   */
+  private boolean startHandover(BooleanSupplier canMove) {
     Attempt open = transaction.findAttempt();
-    boolean isImmovable =
+    boolean shouldStay =
         open != null
-            && !canMove
             && !open.hasEnded()
             && !open.isUnderLease()
-            && !transaction.history.isBeforeSnapshot();
+            && !transaction.history.isBeforeSnapshot()
+            && (isHomeIdle() || !canMove.getAsBoolean());
     ReplicaConnection replica =
-        isImmovable ? Objects.requireNonNull(open).getReplica() : session.getPinnedReplica();
+        shouldStay ? Objects.requireNonNull(open).getReplica() : session.getPinnedReplica();
     if (replica == null
         || handoverTarget != null
         || replica.getId().equals(leases.getHomeId())
-        || !(current.needsHome() || followsLease(current))
         // The drain lets it commit where it is.
         || (!current.needsHome() && locks.delaysDrain(leases.getDrainedTables()))) {
       return false;
@@ -406,7 +423,12 @@ public final class LeasePlacement implements HomePlacement {
     return true;
   }
 
-  private Need findNeed(Batch batch, boolean canMove) {
+  private boolean isHomeIdle() {
+    ReplicaConnection home = leases.findHome();
+    return home != null && home.isAlmostIdle();
+  }
+
+  private Need findNeed(Batch batch, BooleanSupplier canMove) {
     ReplicaConnection home = leases.findHome();
     ReplicaConnection fixed = session.findFixedReplica();
     if (fixed != null && home != null && fixed != home) {
@@ -433,7 +455,10 @@ public final class LeasePlacement implements HomePlacement {
     }
     // One that the drain waits for ends sooner where it is.
     boolean shouldMove =
-        canMove && followsLease(current) && !locks.delaysDrain(leases.getDrainedTables());
+        followsLease(current)
+            && !isPossibleReader(batch)
+            && canMove.getAsBoolean()
+            && !locks.delaysDrain(leases.getDrainedTables());
 
     return shouldMove || locksLeasedTable() ? Need.REQUIRED : Need.NONE;
   }

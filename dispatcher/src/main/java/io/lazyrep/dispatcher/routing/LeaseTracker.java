@@ -44,6 +44,9 @@ public final class LeaseTracker {
     void onLeaseChange(Lease lease);
   }
 
+  /** Far below the timeout of a drain, and above the interval of heartbeats. */
+  private static final long MAX_SILENCE_NANOS = 250_000_000;
+
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
   private final Scheduler scheduler;
@@ -139,6 +142,18 @@ public final class LeaseTracker {
             && home.hasLinkSince(verificationNanos)
         ? home
         : null;
+  }
+
+  /**
+   * Whether {@code tables} can have been granted since the latest barrier without this loop's reply
+   * to their drain. Any replica can have become the home.
+   */
+  public boolean mayHaveMissedGrant(TableSet tables) {
+    long barrierNanos = barriers.getLastAnsweredSendNanos();
+    long recentNanos = scheduler.getNanoTime() - MAX_SILENCE_NANOS;
+    return barrierNanos - recentNanos < 0
+        && (getDrainedTables().overlaps(tables)
+            || !replicas.hasLiveLinks(barrierNanos, recentNanos));
   }
 
   /** Records that the home has refused a request of {@code epoch}. */

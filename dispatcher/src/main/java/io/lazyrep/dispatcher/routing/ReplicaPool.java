@@ -261,6 +261,17 @@ public final class ReplicaPool {
     drains = newDrains;
   }
 
+  /**
+   * Whether the link of each member has been open since {@code openNanos}, and has had a message
+   * since {@code messageNanos}.
+   */
+  boolean hasLiveLinks(long openNanos, long messageNanos) {
+    return Arrays.stream(members)
+        .allMatch(
+            member ->
+                member.hasLinkSince(openNanos) && member.getLastMessageNanos() - messageNanos >= 0);
+  }
+
   /** Ends the attempts under the lease of an epoch before {@code epoch}. */
   void failAttemptsBefore(long epoch) {
     List.copyOf(connections.keySet()).forEach(connection -> connection.failAttemptsBefore(epoch));

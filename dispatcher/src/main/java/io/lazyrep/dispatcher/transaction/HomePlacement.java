@@ -7,6 +7,7 @@ import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +31,15 @@ public interface HomePlacement {
    *
    * @param canAwaitAnalysis false if a statement without an analysis counts for all tables
    * @param canAwaitProbe false once the batch should have started
-   * @param canMove whether it can start in a new attempt, after a replay if that is needed
+   * @param canMove whether it can start in a new attempt, after a replay if that is needed. It
+   *     scans the earlier batches, so it is evaluated only for a batch that would move.
    * @param hasBarrier whether a barrier has followed its arrival
    */
   record Options(
-      boolean canAwaitAnalysis, boolean canAwaitProbe, boolean canMove, boolean hasBarrier) {}
+      boolean canAwaitAnalysis,
+      boolean canAwaitProbe,
+      BooleanSupplier canMove,
+      boolean hasBarrier) {}
 
   /**
    * Adds the needs of {@code batch} to those of the transaction. It may be called repeatedly, and
@@ -66,7 +71,7 @@ public interface HomePlacement {
   boolean hasLostHome(@Nullable ReplicaConnection replica);
 
   /** Whether it must leave {@code open} before {@code batch}, because of its replica or level. */
-  boolean mustReplace(Batch batch, Attempt open, boolean canMove);
+  boolean mustReplace(Batch batch, Attempt open, BooleanSupplier canMove);
 
   /** Must precede each Run of the last planned batch. Returns what it carries under the lease. */
   @Nullable HomeRequest prepareRun(ReplicaConnection replica, boolean isReplay);

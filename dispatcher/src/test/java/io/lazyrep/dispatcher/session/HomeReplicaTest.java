@@ -166,6 +166,23 @@ class HomeReplicaTest {
   }
 
   @Test
+  void anUnusedHomeComesToATransactionThatAPredictionWouldMove() {
+    other.query("SELECT seats FOR UPDATE");
+    FakeReplica home = cluster.getLastReplica(other);
+    home.home.canYield = true;
+    home.reactor.setPaused(true);
+    client.query("BEGIN; SELECT fans");
+    home.reactor.setPaused(false);
+    assertThat(client.receiveForMillis(500)).isEmpty();
+
+    assertThat(client.query("UPDATE fans")).endsWith("Z:T");
+
+    assertThat(cluster.getCount("moves")).isZero();
+    assertThat(cluster.certifier.lease.homeId())
+        .isEqualTo(cluster.getLastReplica(client).reactor.getNodeId());
+  }
+
+  @Test
   void aReaderThatStartedAtHomeDoesNotFollowTheHome() {
     leaseSeatsTo("replica-1");
     client.query("BEGIN; SELECT fans");

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LeaseTest {
   private static final String BEGIN_READ_COMMITTED = "BEGIN ISOLATION LEVEL READ COMMITTED";
   private static final String LOCK_SEAT = "SELECT seats FOR UPDATE";
+  private static final String UNREPEATABLE_WRITE = "UPDATE seats; SELECT large";
   private static final TableSet SEATS = TableSet.of("public.seats");
 
   private final SimulatedCluster cluster =
@@ -200,7 +201,7 @@ class LeaseTest {
 
   @Test
   void letsAnOpenWriterElsewhereCommitBeforeTheGrant() {
-    beginAway(other, "UPDATE seats");
+    beginAway(other, UNREPEATABLE_WRITE);
 
     client.startQuery("BEGIN; " + LOCK_SEAT);
 
@@ -213,7 +214,7 @@ class LeaseTest {
   @ParameterizedTest
   @ValueSource(strings = {"SELECT shows", "COMMIT", "ROLLBACK"})
   void reportsADrainTimeoutInTheReplyToTheNextMessage(String message) {
-    beginAway(other, "UPDATE seats");
+    beginAway(other, UNREPEATABLE_WRITE);
 
     assertThat(client.query("BEGIN; " + LOCK_SEAT)).endsWith("Z:T");
 
@@ -228,6 +229,40 @@ class LeaseTest {
     certifier.setLeasedTables(SEATS, TableSet.NONE);
 
     assertThat(other.query(message)).startsWith("E:40001 Z:");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT shows", "COMMIT", "ROLLBACK"})
+  void reportsALeaseThatHasEndedWithoutADrainOrABarrier(String message) {
+    other.query(message);
+    beginAway(other, "UPDATE seats");
+    certifier.setLeasedTables(SEATS, TableSet.NONE);
+    certifier.setLeasedTables(TableSet.NONE, TableSet.NONE);
+    getHome().reactor.crash();
+    cluster.runForMillis(300);
+
+    assertThat(other.query(message)).startsWith("E:40001 Z:");
+    assertThat(certifier.committedVersion).isZero();
+  }
+
+  @Test
+  void commitsWithoutABarrierWhileAllLinksAreLive() {
+    beginAway(other, "UPDATE seats");
+    cluster.runForMillis(3000);
+    int barrierCount = certifier.barrierCount;
+
+    assertThat(other.query("COMMIT")).isEqualTo("C:COMMIT Z:I");
+    assertThat(certifier.barrierCount).isEqualTo(barrierCount);
+  }
+
+  @Test
+  void ignoresAMissedLeaseOfAnotherTable() {
+    beginAway(other, "UPDATE orders");
+    certifier.setLeasedTables(SEATS, TableSet.NONE);
+    certifier.setLeasedTables(TableSet.NONE, TableSet.NONE);
+
+    assertThat(other.query("UPDATE seats")).isEqualTo("C:UPDATE Z:T");
+    assertThat(other.query("COMMIT")).isEqualTo("C:COMMIT Z:I");
   }
 
   @Test
