@@ -89,22 +89,22 @@ class DifferentialTest {
   }
 
   private void runTransaction(SessionPair session) throws SQLException {
-    session.compareInTransaction(random.nextInt(20) == 0 ? "BEGIN READ ONLY" : "BEGIN");
+    session.compareOutcomes(random.nextInt(20) == 0 ? "BEGIN READ ONLY" : "BEGIN");
     for (int count = 1 + random.nextInt(8); count > 0; count--) {
       if (random.nextInt(6) == 0) {
-        session.compareInTransaction(generator.generateSavepointCommand());
+        session.compareOutcomes(generator.generateSavepointCommand());
       } else {
         boolean isRecoverable = random.nextInt(4) > 0;
         if (isRecoverable) {
-          session.compareInTransaction("SAVEPOINT recovery");
+          session.compareOutcomes("SAVEPOINT recovery");
         }
-        session.compareInTransaction(generateStatement(session));
+        session.compareOutcomes(generateStatement(session));
         if (isRecoverable && session.hasFailedTransaction()) {
-          session.compareInTransaction("ROLLBACK TO recovery");
+          session.compareOutcomes("ROLLBACK TO recovery");
         }
       }
     }
-    session.compareInTransaction(random.nextInt(6) == 0 ? "ROLLBACK" : "COMMIT");
+    session.compareOutcomes(random.nextInt(6) == 0 ? "ROLLBACK" : "COMMIT");
   }
 
   /** The reader must see none of the writes until its transaction ends, and then all. */

@@ -12,17 +12,10 @@ import org.postgresql.core.TransactionState;
 
 /** A session on the reference server and one on the cluster, which run the same statements. */
 final class SessionPair implements AutoCloseable {
-  private static final String FAILED_MOVE_DETAIL = "must continue on the home replica";
-  private static final int MAX_FAILED_MOVE_COUNT = 3;
-
-  private record Step(SqlCommand command, RecordingSession.Outcome expected) {}
-
   private final String name;
   private final RecordingSession reference;
   private final RecordingSession cluster;
   private final List<String> history;
-  private final List<Step> transactionSteps = new ArrayList<>();
-  private int failedMoveCount;
 
   /**
    * @param referenceUrl has at least one parameter, as has {@code clusterUrl}
@@ -42,53 +35,14 @@ final class SessionPair implements AutoCloseable {
 
   /** Asserts that the results or the SQLSTATE, the notices and the transaction state are equal. */
   void compareOutcomes(SqlCommand command) throws SQLException {
-    assertOutcome(executeOnReference(command), cluster.execute(command));
-  }
-
-  /**
-   * Like {@link #compareOutcomes}, for every statement of a transaction without concurrent writers.
-   * While the home is slow, a transaction starts elsewhere, and its move can fail. The cluster then
-   * repeats the transaction, and every outcome is compared again.
-   */
-  void compareInTransaction(String sql) {
-    if (reference.getState() == TransactionState.IDLE) {
-      transactionSteps.clear();
-    }
-    int index = transactionSteps.size();
-    transactionSteps.add(executeOnReference(SqlCommand.of(sql)));
-    while (index < transactionSteps.size()) {
-      Step step = transactionSteps.get(index++);
-      RecordingSession.Outcome actual = cluster.execute(step.command());
-      if (isFailedMove(step.command().sql(), actual)
-          && ++failedMoveCount <= MAX_FAILED_MOVE_COUNT) {
-        history.add("-- The cluster repeats the transaction after a failed move.");
-        cluster.execute(SqlCommand.of("ROLLBACK"));
-        index = 0;
-      } else {
-        assertOutcome(step, actual);
-      }
-    }
-  }
-
-  private static boolean isFailedMove(String sql, RecordingSession.Outcome outcome) {
-    boolean isPlainQuery = sql.matches("(SELECT|TABLE) .*") && !sql.contains(" FOR ");
-    return !isPlainQuery
-        && outcome.sqlState().equals("40001")
-        && outcome.message().contains(FAILED_MOVE_DETAIL);
-  }
-
-  private Step executeOnReference(SqlCommand command) {
     RecordingSession.Outcome expected = reference.execute(command);
     history.add("/* %s */ %s; -- %s".formatted(name, command, expected.sqlState()));
-    return new Step(command, expected);
-  }
-
-  private void assertOutcome(Step step, RecordingSession.Outcome actual) {
+    RecordingSession.Outcome actual = cluster.execute(command);
     assertThat(actual.withoutMessage())
         .withFailMessage(
             "in the session %s, the cluster gave %s, and one server gave %s, for: %s",
-            name, actual, step.expected(), step.command())
-        .isEqualTo(step.expected().withoutMessage());
+            name, actual, expected, command)
+        .isEqualTo(expected.withoutMessage());
   }
 
   /** Asserts that both sessions have received the same payloads before {@code lastPayload}. */
