@@ -1,21 +1,32 @@
-"""A routine of an extension has a different id on each replica, so a lock on that id has two holders.
+"""The routines and operators of an extension have the same id on each replica, and still work.
 
-Cause: only the relations and types of an extension are renumbered.
+Former cause: only the relations and types of an extension were renumbered, so a lock on such an id had two holders.
 """
 
 import pytest
 
-from support.known_issues import known_issue
 from support.replicas import execute_on_server
 
+EXTENSIONS = ["hstore", "citext", "cube", "ltree", "pg_trgm", "btree_gist", "intarray", "isn", "unaccent", "pgcrypto"]
+IDS = """SELECT classid::regclass::text, (pg_identify_object(classid, objid, 0)).identity, objid, random() < 2 FROM pg_depend
+    WHERE deptype = 'e' AND classid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
+        AND refobjid IN (SELECT oid FROM pg_extension WHERE extname = ANY ('{%s}')) ORDER BY 1, 2""" % ",".join(EXTENSIONS)
+USE = """SELECT count(*), max(name)::text, min(replace(name, 'A', 'b'::citext)), random() < 2 FROM shows
+    WHERE name = 'AIDA' AND tags ? 'opera' AND title % 'Aida' AND path <@ 'it'"""
 
-@known_issue(r"ids of akeys by replica: \[\d+, \d+\]")
+
 @pytest.mark.cluster(dispatchers=1)
 def test_extension_routine_ids_differ(cluster):
     cluster.wait_for_replica(1)
-    # The servers' own counters then differ by more than the extension's objects.
+    # The servers' own counters then differ by more than the extensions' objects.
     execute_on_server(cluster, "replica-1", "SELECT count(lazyrep_internal.take_oid()) FROM generate_series(1, 10000)")
-    cluster.retry_transaction("CREATE EXTENSION hstore")
-    routine_ids = [cluster.retry_transaction("SELECT 'akeys'::regproc::oid, random()", replica=replica)[0][0]
-                   for replica in (1, 2)]
-    assert routine_ids[0] == routine_ids[1], f"ids of akeys by replica: {routine_ids}"
+    cluster.retry_transaction("".join(f"CREATE EXTENSION {name};" for name in EXTENSIONS) + """
+        CREATE TABLE shows (name citext PRIMARY KEY, tags hstore, title text, path ltree, hall int, EXCLUDE USING gist (hall WITH =));
+        CREATE INDEX ON shows USING gin (tags); CREATE INDEX ON shows USING gin (title gin_trgm_ops);
+        INSERT INTO shows VALUES ('aida', 'opera => 1', 'Aida', 'it.verdi', 1)""")
+
+    first_ids, second_ids = (cluster.retry_transaction(IDS, replica=replica) for replica in (1, 2))
+
+    assert len(first_ids) > 500 and first_ids == second_ids
+    for replica in (1, 2):
+        assert cluster.retry_transaction("SET LOCAL enable_seqscan = off; " + USE, replica=replica) == [(1, "aida", "bidb", True)]

@@ -1,17 +1,24 @@
-"""The id of a role that is stored in the transaction that creates it is wrong after the commit.
+"""The id of a role that is stored in the transaction that creates it must stay valid after the commit.
 
-Cause: CREATE ROLE fires no event trigger, so only the replicas give the role its final id.
+CREATE ROLE fires no event trigger. The agent renumbers the role after the statement, but cannot do so inside a routine.
 """
 
 import pytest
 
 from support.known_issues import known_issue
 
+CREATION = "CREATE ROLE seller IN ROLE staff; INSERT INTO grants VALUES (to_regrole('seller'));"
 
-@known_issue("the stored id names no role")
-@pytest.mark.cluster(replicas=1, dispatchers=1)
-def test_stored_role_id_changes(cluster):
-    cluster.retry_transaction("CREATE TABLE grants (role_id oid)")
-    cluster.retry_transaction("CREATE ROLE seller; INSERT INTO grants VALUES (to_regrole('seller'))")
-    rows = cluster.retry_transaction("SELECT role_id = 'seller'::regrole FROM grants")
-    assert rows == [(True,)], "the stored id names no role"
+
+@pytest.mark.parametrize("script", [
+    CREATION + "CREATE SCHEMA stalls; GRANT USAGE ON SCHEMA stalls TO seller",
+    pytest.param(f"DO $$ BEGIN {CREATION} END $$", marks=known_issue("the stored id names no role")),
+], ids=["statement", "routine"])
+@pytest.mark.cluster(dispatchers=1)
+def test_stored_role_id_changes(cluster, script):
+    cluster.retry_transaction("CREATE TABLE grants (role_id oid); CREATE ROLE staff")
+    cluster.retry_transaction(script)
+    for replica in (1, 2):
+        rows = cluster.retry_transaction(
+            "SELECT role_id = 'seller'::regrole, pg_has_role('seller', 'staff', 'MEMBER') FROM grants", replica=replica)
+        assert rows == [(True, True)], "the stored id names no role"

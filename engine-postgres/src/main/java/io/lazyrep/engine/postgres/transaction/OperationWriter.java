@@ -19,6 +19,7 @@ import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import io.lazyrep.engine.postgres.ddl.BypassRlsOption;
 import io.lazyrep.engine.postgres.ddl.DdlRewriter;
+import io.lazyrep.engine.postgres.ddl.RoleCreation;
 import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.engine.postgres.reply.ReplyCollector;
@@ -509,6 +510,8 @@ public final class OperationWriter {
     } else if (profile.kind() == StatementKind.DECLARE) {
       BinaryCursors.recordDeclaration(profile.statement().text(), variables, index);
     } else if (profile.kind() == StatementKind.DDL) {
+      RoleCreation.writeRenumbering(
+          profile.statement().text(), connection, createHiddenHandler(index));
       BypassRlsOption option = BypassRlsOption.findOption(profile.statement().text());
       if (option != null) {
         option.writeCall(connection, createHiddenHandler(index));

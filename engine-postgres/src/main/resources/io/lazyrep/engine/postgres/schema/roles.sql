@@ -199,6 +199,45 @@ BEGIN
             AND setting = ANY (regexp_split_to_array(earlier.apply_sql, '[{,}]')));
 END $$;
 
+-- The state that the log, and the statements that this transaction has recorded, establish.
+CREATE OR REPLACE FUNCTION lazyrep_internal.read_captured_shared_objects() RETURNS jsonb
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN coalesce(
+        (SELECT convert_from(first_value, 'UTF8')::jsonb FROM lazyrep_internal.own_events
+            WHERE kind = 'R' ORDER BY command_id DESC LIMIT 1),
+        (SELECT lazyrep_internal.omit_repeated_local_grants(lazyrep_internal.omit_dropped_local_roles(objects))
+            FROM lazyrep_internal.applied_shared_objects));
+END $$;
+
+-- Follows CREATE ROLE, so that no later statement sees the id from this server's counter. A role that a routine
+-- has created can already own an object or be in use, and then gets its id only from the replicas.
+CREATE OR REPLACE FUNCTION lazyrep_internal.renumber_new_roles() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    old_id oid;
+    new_id oid;
+BEGIN
+    PERFORM lazyrep_internal.require_agent_session();
+    FOR old_id IN
+        SELECT oid FROM pg_authid
+        WHERE oid >= 16384 AND NOT lazyrep_internal.is_logged_id(oid)
+            AND lazyrep_internal.is_own_row(tableoid, ctid, xmin) AND rolname <> current_setting('role')
+            AND NOT EXISTS (SELECT FROM pg_shdepend WHERE refclassid = 'pg_authid'::regclass AND refobjid = pg_authid.oid)
+            AND NOT lazyrep_internal.read_captured_shared_objects()
+                @> jsonb_build_array(jsonb_build_object('rank', 1, 'identity', oid::text))
+        ORDER BY oid
+    LOOP
+        new_id := lazyrep_internal.reserve_object_ids(1);
+        UPDATE pg_auth_members SET roleid = new_id WHERE roleid = old_id;
+        UPDATE pg_auth_members SET member = new_id WHERE member = old_id;
+        UPDATE pg_auth_members SET grantor = new_id WHERE grantor = old_id;
+        UPDATE pg_db_role_setting SET setrole = new_id WHERE setrole = old_id;
+        UPDATE pg_shdescription SET objoid = new_id WHERE classoid = 'pg_authid'::regclass AND objoid = old_id;
+        UPDATE pg_authid SET oid = new_id WHERE oid = old_id;
+    END LOOP;
+END $$;
+
 -- Records the statements that repeat what changed since the last call in this transaction.
 CREATE OR REPLACE FUNCTION lazyrep_internal.capture_shared_objects() RETURNS void
 LANGUAGE plpgsql AS $$
@@ -216,11 +255,7 @@ BEGIN
         RETURN;
     END IF;
     new_state := lazyrep_internal.read_shared_objects();
-    old_state := coalesce(
-        (SELECT convert_from(first_value, 'UTF8')::jsonb FROM lazyrep_internal.own_events
-            WHERE kind = 'R' ORDER BY command_id DESC LIMIT 1),
-        (SELECT lazyrep_internal.omit_repeated_local_grants(lazyrep_internal.omit_dropped_local_roles(objects))
-            FROM lazyrep_internal.applied_shared_objects));
+    old_state := lazyrep_internal.read_captured_shared_objects();
     IF new_state = old_state THEN
         RETURN;
     END IF;
@@ -241,7 +276,9 @@ BEGIN
                 THEN lazyrep_internal.format_name_release(later.role_name)
                 || format('CREATE ROLE %1$I; SELECT lazyrep_internal.assign_role_id(%1$L, %2$L);'
                         ' SELECT lazyrep_internal.assign_role_key(%1$L, %3$L); ',
-                    later.role_name, lazyrep_internal.reserve_object_ids(1),
+                    later.role_name,
+                    CASE WHEN lazyrep_internal.is_logged_id(later.identity::oid) THEN later.identity::bigint
+                        ELSE lazyrep_internal.reserve_object_ids(1) END,
                     encode(sha256(uuid_send(gen_random_uuid())), 'hex')) || later.apply_sql
             WHEN releases_name
                 THEN format('SELECT lazyrep_internal.assign_role_key(%1$L, NULL); ALTER ROLE %1$I RENAME TO %2$I',

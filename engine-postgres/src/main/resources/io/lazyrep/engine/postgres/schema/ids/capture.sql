@@ -58,7 +58,7 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.choose_object_ids(
 LANGUAGE plpgsql AS $$
 DECLARE
     objects lazyrep_internal.numbered_objects[] :=
-        lazyrep_internal.list_created_objects(first_id, lazyrep_internal.take_oid());
+        lazyrep_internal.list_created_objects(first_id, lazyrep_internal.take_oid(), true);
     new_ids bigint[];
 BEGIN
     -- IndexPlanner rolls its index back.

@@ -54,7 +54,7 @@ DECLARE
 BEGIN
     PERFORM lazyrep_internal.renumber_added_enum_values(first_id, last_id);
     new_objects := ARRAY(
-        SELECT o FROM unnest(lazyrep_internal.list_created_objects(first_id, last_id)) o
+        SELECT o FROM unnest(lazyrep_internal.list_created_objects(first_id, last_id, false)) o
         WHERE catalog_id = ANY ('{pg_class, pg_type, pg_namespace, pg_proc, pg_operator, pg_collation, pg_ts_config,
             pg_ts_dict}'::regclass[])
         ORDER BY CASE WHEN catalog_id = 'pg_class'::regclass AND cardinality(index_hashes) > 1

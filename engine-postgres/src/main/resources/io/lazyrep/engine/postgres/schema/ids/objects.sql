@@ -5,6 +5,10 @@
 -- The ids that the log has assigned, also those of dropped objects.
 CREATE TABLE IF NOT EXISTS lazyrep_internal.assigned_ids (id bigint PRIMARY KEY);
 
+-- Whether id is in the range of that counter.
+CREATE OR REPLACE FUNCTION lazyrep_internal.is_logged_id(id oid) RETURNS boolean
+LANGUAGE sql IMMUTABLE RETURN id::bigint >= 2075000000;
+
 -- The objects of a database whose ids have a type such as regclass.
 CREATE OR REPLACE VIEW lazyrep_internal.numbered_objects AS
     SELECT * FROM (
@@ -76,9 +80,9 @@ BEGIN
     ORDER BY object_id;
 END $$;
 
--- Those of them that can be renumbered, in the order of their creation. The script of an extension can have used
--- its other objects in stored expressions, and in the cache of operator classes, which nothing invalidates.
-CREATE OR REPLACE FUNCTION lazyrep_internal.list_created_objects(first_id oid, last_id oid)
+-- Those of them that can be renumbered, in the order of their creation. renumber_tree does not know the other
+-- objects of an extension, whose script can have used them in stored expressions.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_created_objects(first_id oid, last_id oid, includes_extension_code boolean)
 RETURNS lazyrep_internal.numbered_objects[] LANGUAGE plpgsql AS $$
 DECLARE
     objects lazyrep_internal.numbered_objects[] := ARRAY(
@@ -88,9 +92,35 @@ BEGIN
     IF EXISTS (SELECT FROM unnest(objects), LATERAL (
         SELECT FROM pg_depend WHERE classid = catalog_id AND objid = object_id AND deptype = 'e' OFFSET 0) membership)
     THEN
-        RETURN ARRAY(SELECT o FROM unnest(objects) o WHERE catalog_id IN ('pg_class'::regclass, 'pg_type'::regclass));
+        includes_extension_code := includes_extension_code AND lazyrep_internal.can_renumber_code(objects);
+        RETURN ARRAY(SELECT o FROM unnest(objects) o WHERE catalog_id IN ('pg_class'::regclass, 'pg_type'::regclass)
+            OR (includes_extension_code AND catalog_id IN ('pg_proc'::regclass, 'pg_operator'::regclass)));
     END IF;
     RETURN objects;
+END $$;
+
+DROP FUNCTION IF EXISTS lazyrep_internal.list_created_objects(oid, oid);
+
+-- False if an extension's script has left the id of a routine or an operator where renumbering misses it: in a
+-- constant, or through a new index in the cache of operator classes, which nothing invalidates.
+CREATE OR REPLACE FUNCTION lazyrep_internal.can_renumber_code(objects lazyrep_internal.numbered_objects[])
+RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    tree_column record;
+    has_constant boolean;
+BEGIN
+    FOR tree_column IN
+        SELECT * FROM lazyrep_internal.list_tree_columns(':consttype (24|1008|220[234789]) ', true)
+    LOOP
+        EXECUTE format('SELECT EXISTS (SELECT FROM %s WHERE %s)', tree_column.catalog_id, tree_column.row_filter)
+        INTO has_constant;
+        IF has_constant THEN
+            RETURN false;
+        END IF;
+    END LOOP;
+    RETURN NOT EXISTS (SELECT FROM unnest(objects), LATERAL (
+        SELECT FROM pg_depend
+        WHERE classid = catalog_id AND objid = object_id AND refclassid = 'pg_opclass'::regclass OFFSET 0) operator_class);
 END $$;
 
 -- Gives each object a key that is the same on every replica, and unique among objects.

@@ -107,5 +107,8 @@ BEGIN
         FROM string_to_table(tree, ' :') WITH ORDINALITY fields (field, field_number),
             LATERAL (SELECT CASE WHEN field ~ '^(relid|resorigtbl|seqid) \d' THEN id_maps -> 'pg_class'
                 WHEN field ~ '^constraint(Deps)? (\d|\(o )' THEN id_maps -> 'pg_constraint'
+                WHEN field ~ '^((op|hash|neg)?funcid|aggfnoid|winfnoid|tsmhandler|(start|end)InRangeFunc) \d'
+                    THEN id_maps -> 'pg_proc'
+                WHEN field ~ '^(opnos?|eqop|sortop|cycle_mark_neop) (\d|\(o )' THEN id_maps -> 'pg_operator'
                 WHEN field ~ '^\w*[tT]yp(es?|e?[iI]d|eOid) (\d|\(o )' THEN id_maps -> 'pg_type' END) maps (id_map));
 END $$;

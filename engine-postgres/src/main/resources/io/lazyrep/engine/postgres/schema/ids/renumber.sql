@@ -159,9 +159,12 @@ DECLARE
     -- The constants of these types are read again from their text.
     constant_type_ids oid[] := lazyrep_internal.list_old_ids(id_maps -> 'pg_type') || referencing_type_ids
         || '{regclass[], regtype[], regnamespace[]}'::regtype[]::oid[];
-    -- Only an extension's script could use any other object in the statement that creates it.
+    -- Only an extension's script could use any other object in the statement that creates it. list_created_objects
+    -- omits those.
     pattern text := lazyrep_internal.build_id_pattern(
-        (relation_ids || constant_type_ids || lazyrep_internal.list_old_ids(id_maps -> 'pg_namespace'))::bigint[]);
+        (relation_ids || constant_type_ids || lazyrep_internal.list_old_ids(id_maps -> 'pg_namespace')
+            || lazyrep_internal.list_old_ids(id_maps -> 'pg_proc')
+            || lazyrep_internal.list_old_ids(id_maps -> 'pg_operator'))::bigint[]);
     tree_column record;
     literals jsonb;
     new_values jsonb;

@@ -52,7 +52,7 @@ BEGIN
             (settings ->> 'lazyrep_internal.first_object_id')::bigint, first_id, last_id, index_order);
     ELSIF ids_by_key <> '{}' AND (NOT is_trial OR current_setting('lazyrep_internal.commits_trial', true) = 'on') THEN
         SELECT lazyrep_internal.build_id_maps(array_agg(catalog_id), array_agg(object_id), array_agg(new_id)) INTO id_maps
-        FROM lazyrep_internal.list_object_keys(lazyrep_internal.list_created_objects(first_id, last_id)),
+        FROM lazyrep_internal.list_object_keys(lazyrep_internal.list_created_objects(first_id, last_id, true)),
             lazyrep_internal.claim_id(catalog_id, (ids_by_key ->> object_key)::bigint) new_id;
         IF id_maps IS NOT NULL THEN
             PERFORM lazyrep_internal.renumber_objects(id_maps, true, '{}');
