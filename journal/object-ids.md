@@ -46,6 +46,14 @@ Wrong guess: that only new objects need a placeholder for their old id. A replic
 `CLUSTER ... USING` used to log its mark afterwards, so intact replicas differed meanwhile, and `verify` could not compare it. It is now logged
 first. The cost is that a failed `CLUSTER` outside a transaction block leaves the mark.
 
+## Roles and the code of extensions
+
+A role is renumbered by a call behind `CREATE ROLE`, when only memberships can hold its id.
+
+An extension's routines and operators are renumbered with its types. I expected the stored expressions to prevent that, but only a few
+fields of a tree hold such an id. They keep their local ids if the script stores one in a constant, or builds an index with one of its
+operator classes, whose cache is never invalidated.
+
 ## Objects of older formats
 
 | option | outcome |
@@ -61,8 +69,11 @@ This one changes no stored value, and so omits those types, and enum values. Rou
 
 ## What remains
 
-- The objects that [docs/sql.md](../docs/sql.md#catalogs-and-object-ids) lists. For an extension's routines and operators no attempt was built: its
-  script can store them in expressions, and the cache of operator classes is never invalidated.
+- The objects that [docs/sql.md](../docs/sql.md#catalogs-and-object-ids) lists.
+- A role that a routine creates. PostgreSQL has no event trigger for `CREATE ROLE`, and no other hook of SQL runs between two statements
+  of a routine, so nothing can change the id before the next one reads it.
+- A value that is added to an existing enum. The server refuses its use by its old id. After a renumbering it would accept it, and the
+  origin's rollback would leave index entries whose comparison fails.
 - `verify` compares only ids from the log, because a difference in the others cannot be repaired without a rebuild.
 - Reasoned: once a server's own counter has reached the cluster's range, a local object, such as a TOAST table, can have the id of a new one.
   The origin then draws again. Another replica keeps its local id for the new object, logs a warning, and `verify` reports it.

@@ -3,8 +3,11 @@
 Former cause: only the relations and types of an extension were renumbered, so a lock on such an id had two holders.
 """
 
+import os
+
 import pytest
 
+from support.cluster import Cluster
 from support.replicas import execute_on_server
 
 EXTENSIONS = ["hstore", "citext", "cube", "ltree", "pg_trgm", "btree_gist", "intarray", "isn", "unaccent", "pgcrypto"]
@@ -15,8 +18,14 @@ USE = """SELECT count(*), max(name)::text, min(replace(name, 'A', 'b'::citext)),
     WHERE name = 'AIDA' AND tags ? 'opera' AND title % 'Aida' AND path <@ 'it'"""
 
 
-@pytest.mark.cluster(dispatchers=1)
-def test_extension_routine_ids_differ(cluster):
+@pytest.mark.parametrize("is_newest", [False, True])
+def test_extension_routine_ids_differ(is_newest):
+    """The scripts of the newest PostgreSQL have routines with SQL bodies, which store the ids of others."""
+    with Cluster(dispatchers=1, settings={"postgres.bin_directory": os.environ["LAZYREP_POSTGRES_BIN"]} if is_newest else {}) as cluster:
+        check_extensions(cluster)
+
+
+def check_extensions(cluster):
     cluster.wait_for_replica(1)
     # The servers' own counters then differ by more than the extensions' objects.
     execute_on_server(cluster, "replica-1", "SELECT count(lazyrep_internal.take_oid()) FROM generate_series(1, 10000)")

@@ -10,12 +10,18 @@ from support.known_issues import known_issue
 CREATION = "CREATE ROLE seller IN ROLE staff; INSERT INTO grants VALUES (to_regrole('seller'));"
 
 
-@pytest.mark.parametrize("script", [
-    CREATION + "CREATE SCHEMA stalls; GRANT USAGE ON SCHEMA stalls TO seller",
-    pytest.param(f"DO $$ BEGIN {CREATION} END $$", marks=known_issue("the stored id names no role")),
-], ids=["statement", "routine"])
 @pytest.mark.cluster(dispatchers=1)
-def test_stored_role_id_changes(cluster, script):
+def test_id_of_new_role_is_final(cluster):
+    check_stored_id(cluster, CREATION + "CREATE SCHEMA stalls; GRANT USAGE ON SCHEMA stalls TO seller")
+
+
+@known_issue("the stored id names no role")
+@pytest.mark.cluster(dispatchers=1)
+def test_id_of_role_from_routine_is_final(cluster):
+    check_stored_id(cluster, f"DO $$ BEGIN {CREATION} END $$")
+
+
+def check_stored_id(cluster, script):
     cluster.retry_transaction("CREATE TABLE grants (role_id oid); CREATE ROLE staff")
     cluster.retry_transaction(script)
     for replica in (1, 2):
