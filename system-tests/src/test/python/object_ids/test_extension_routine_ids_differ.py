@@ -21,7 +21,8 @@ USE = """SELECT count(*), max(name)::text, min(replace(name, 'A', 'b'::citext)),
 @pytest.mark.parametrize("is_newest", [False, True])
 def test_extension_routine_ids_differ(is_newest):
     """The scripts of the newest PostgreSQL have routines with SQL bodies, which store the ids of others."""
-    with Cluster(dispatchers=1, settings={"postgres.bin_directory": os.environ["LAZYREP_POSTGRES_BIN"]} if is_newest else {}) as cluster:
+    settings = {"postgres.bin_directory": os.environ["LAZYREP_POSTGRES_BIN"]} if is_newest else {}
+    with Cluster(dispatchers=1, settings=settings) as cluster:
         check_extensions(cluster)
 
 
@@ -30,7 +31,8 @@ def check_extensions(cluster):
     # The servers' own counters then differ by more than the extensions' objects.
     execute_on_server(cluster, "replica-1", "SELECT count(lazyrep_internal.take_oid()) FROM generate_series(1, 10000)")
     cluster.retry_transaction("".join(f"CREATE EXTENSION {name};" for name in EXTENSIONS) + """
-        CREATE TABLE shows (name citext PRIMARY KEY, tags hstore, title text, path ltree, hall int, EXCLUDE USING gist (hall WITH =));
+        CREATE TABLE shows (name citext PRIMARY KEY, tags hstore, title text, path ltree, hall int,
+            EXCLUDE USING gist (hall WITH =));
         CREATE INDEX ON shows USING gin (tags); CREATE INDEX ON shows USING gin (title gin_trgm_ops);
         INSERT INTO shows VALUES ('aida', 'opera => 1', 'Aida', 'it.verdi', 1)""")
 
@@ -38,4 +40,5 @@ def check_extensions(cluster):
 
     assert len(first_ids) > 500 and first_ids == second_ids
     for replica in (1, 2):
-        assert cluster.retry_transaction("SET LOCAL enable_seqscan = off; " + USE, replica=replica) == [(1, "aida", "bidb", True)]
+        rows = cluster.retry_transaction("SET LOCAL enable_seqscan = off; " + USE, replica=replica)
+        assert rows == [(1, "aida", "bidb", True)]
