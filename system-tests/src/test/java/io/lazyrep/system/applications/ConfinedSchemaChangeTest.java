@@ -8,12 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lazyrep.cli.admin.Polling;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.runtime.InjectedFault;
+import io.lazyrep.system.support.LockWaits;
 import io.lazyrep.system.support.SharedClusters;
 import io.lazyrep.system.support.TestCluster;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -25,7 +27,6 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A schema change delays and aborts the transactions that depend on it, and no others. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -38,6 +39,12 @@ class ConfinedSchemaChangeTest {
   private Connection first;
   private Connection second;
 
+  /** The replica of {@link #first}, which runs all DDL. */
+  private String homeId = "";
+
+  /** The replica of {@link #second}. */
+  private String otherId = "";
+
   private static TestCluster getCluster() {
     return CLUSTERS.get(EngineKind.POSTGRES);
   }
@@ -45,8 +52,7 @@ class ConfinedSchemaChangeTest {
   /** It keeps the types, because confined changes take a fraction of the time. */
   @BeforeEach
   void openSessions() throws SQLException {
-    first = openSession(1, "replica-1");
-    second = openSession(2, "replica-2");
+    first = openSession(1, "");
     if (queryValue(first, "SELECT to_regtype('amount') IS NULL").equals("t")) {
       execute(
           first,
@@ -62,6 +68,10 @@ class ConfinedSchemaChangeTest {
         CREATE VIEW totals AS SELECT count(*) AS total FROM orders;
         INSERT INTO venues VALUES (1), (2)
         """);
+    homeId = queryValue(first, "SHOW lazyrep.last_replica");
+    otherId = homeId.equals("replica-1") ? "replica-2" : "replica-1";
+    selectReplica(first, homeId);
+    second = openSession(2, otherId);
   }
 
   @AfterEach
@@ -90,9 +100,13 @@ class ConfinedSchemaChangeTest {
   private static Connection openSession(int dispatcherNumber, String replicaId)
       throws SQLException {
     Connection connection = getCluster().connect(dispatcherNumber);
-    execute(connection, "SET lazyrep.replica = '" + replicaId + "'");
+    selectReplica(connection, replicaId);
     execute(connection, "SET search_path = public");
     return connection;
+  }
+
+  private static void selectReplica(Connection connection, String replicaId) throws SQLException {
+    execute(connection, "SET lazyrep.replica = '" + replicaId + "'");
   }
 
   @Test
@@ -104,7 +118,7 @@ class ConfinedSchemaChangeTest {
     for (String query : queries) {
       waitForAnalysis(query);
     }
-    try (AutoCloseable ignored = getCluster().holdApply("replica-2", "public.venues")) {
+    try (AutoCloseable ignored = getCluster().holdApply(otherId, "public.venues")) {
       execute(first, "ALTER TABLE venues ADD city text");
       execute(first, "GRANT SELECT ON venues TO PUBLIC");
       execute(
@@ -138,7 +152,7 @@ class ConfinedSchemaChangeTest {
     execute(second, "SET search_path = early, public");
     waitForAnalysis(probe);
     CompletableFuture<String> outcome;
-    try (AutoCloseable ignored = getCluster().holdApply("replica-2", "public.marker")) {
+    try (AutoCloseable ignored = getCluster().holdApply(otherId, "public.marker")) {
       execute(first, "INSERT INTO marker VALUES (1)");
       execute(first, change);
       outcome = CompletableFuture.supplyAsync(() -> runProbe(probe));
@@ -157,8 +171,8 @@ class ConfinedSchemaChangeTest {
   @Order(Integer.MAX_VALUE)
   void readsTheHiddenTableWithoutTheVersionsOfNames() throws Exception {
     getCluster().restartDispatchersWith(InjectedFault.SKIP_DEFINITION_VERSIONS);
-    first = openSession(1, "replica-1");
-    second = openSession(2, "replica-2");
+    first = openSession(1, homeId);
+    second = openSession(2, otherId);
     assertThat(probeAfterNewAnalysis(true)).isEqualTo("2");
   }
 
@@ -170,12 +184,12 @@ class ConfinedSchemaChangeTest {
     execute(second, "SET search_path = early, public");
     execute(second, probe);
     CompletableFuture<String> outcome;
-    try (AutoCloseable ignored = getCluster().holdApply("replica-2", "public.marker")) {
+    try (AutoCloseable ignored = getCluster().holdApply(otherId, "public.marker")) {
       execute(first, "INSERT INTO marker VALUES (1)");
       execute(first, "CREATE TABLE early.venues ()");
-      execute(second, "SET lazyrep.replica = 'replica-1'");
+      selectReplica(second, homeId);
       waitForAnalysis(probe);
-      execute(second, "SET lazyrep.replica = 'replica-2'");
+      selectReplica(second, otherId);
       outcome = CompletableFuture.supplyAsync(() -> runProbe(probe));
       if (expectsNoDelay) {
         return outcome.join();
@@ -188,7 +202,7 @@ class ConfinedSchemaChangeTest {
   @Test
   void delaysAStatementThatIsOnlyDescribed() throws Exception {
     CompletableFuture<String> columnName;
-    try (AutoCloseable ignored = getCluster().holdApply("replica-2", "public.marker")) {
+    try (AutoCloseable ignored = getCluster().holdApply(otherId, "public.marker")) {
       execute(first, "INSERT INTO marker VALUES (1)");
       execute(first, "CREATE TABLE halls (name text)");
       columnName = CompletableFuture.supplyAsync(() -> describeFirstColumn("TABLE halls"));
@@ -221,10 +235,8 @@ class ConfinedSchemaChangeTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"replica-1", "replica-2"})
-  void commitsConcurrentChangesOfDifferentRelations(String replicaId) throws SQLException {
-    execute(second, "SET lazyrep.replica = '" + replicaId + "'");
+  @Test
+  void commitsConcurrentChangesOfDifferentRelations() throws SQLException {
     execute(second, "BEGIN");
     execute(second, "CREATE TABLE early.halls (id serial PRIMARY KEY, state mood)");
     execute(second, "INSERT INTO early.halls (state) VALUES ('sad')");
@@ -236,40 +248,42 @@ class ConfinedSchemaChangeTest {
     assertThat(queryValue(first, "SELECT state FROM early.halls")).isEqualTo("sad");
   }
 
-  /** Replicas could not run the second text after the first, or it would mean something else. */
+  /**
+   * Replicas could not run the second text after the first, or it would mean something else. If the
+   * first waits for the second, it must end as it does after that.
+   */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '`',
       textBlock =
           """
-          CREATE SEQUENCE halls | CREATE TABLE halls ()
-          CREATE VIEW halls_pkey AS SELECT | CREATE TABLE halls (id int PRIMARY KEY)
-          ALTER TABLE marker ADD CONSTRAINT halls_pkey CHECK (true) | CREATE TABLE halls (id int PRIMARY KEY)
-          CREATE VIEW early.halls AS SELECT | ALTER TABLE early.other ADD CONSTRAINT halls UNIQUE (id); ALTER TABLE early.other DROP CONSTRAINT halls
-          CREATE VIEW early.halls AS SELECT | CREATE TABLE early.staged (id int CONSTRAINT halls UNIQUE); DROP TABLE early.staged
-          CREATE VIEW early.venues_pkey AS SELECT | ALTER TABLE venues SET SCHEMA early; DROP TABLE early.venues
-          CREATE TABLE early.marker () | SET search_path = early, public; CREATE TABLE halls (LIKE marker)
-          CREATE VIEW halls AS SELECT | DROP TABLE IF EXISTS halls, marker
-          DROP TABLE marker | CREATE TABLE halls (content marker[])
-          DROP TABLE marker | CREATE TABLE halls (name text DEFAULT 'public.marker'::regclass::text)
-          CREATE VIEW halls AS TABLE totals | DROP VIEW totals
-          DROP INDEX early.halls_id_idx | CREATE TABLE early.halls (id int); CREATE INDEX ON early.halls (id)
-          CREATE FUNCTION hall_count() RETURNS int RETURN 1 | CREATE TABLE halls ()
-          CREATE TABLE halls (state mood) | DROP TYPE mood CASCADE
+          CREATE SEQUENCE halls | CREATE TABLE halls () | `42P07|23505`
+          CREATE VIEW halls_pkey AS SELECT | CREATE TABLE halls (id int PRIMARY KEY) | `42P07|23505`
+          ALTER TABLE marker ADD CONSTRAINT halls_pkey CHECK (true) | CREATE TABLE halls (id int PRIMARY KEY) | ``
+          CREATE VIEW early.halls AS SELECT | ALTER TABLE early.other ADD CONSTRAINT halls UNIQUE (id); ALTER TABLE early.other DROP CONSTRAINT halls | ``
+          CREATE VIEW early.halls AS SELECT | CREATE TABLE early.staged (id int CONSTRAINT halls UNIQUE); DROP TABLE early.staged | ``
+          CREATE VIEW early.venues_pkey AS SELECT | ALTER TABLE venues SET SCHEMA early; DROP TABLE early.venues | ``
+          CREATE TABLE early.marker () | SET search_path = early, public; CREATE TABLE halls (LIKE marker) | ``
+          CREATE VIEW halls AS SELECT | DROP TABLE IF EXISTS halls, marker | ``
+          DROP TABLE marker | CREATE TABLE halls (content marker[]) | 2BP01
+          DROP TABLE marker | CREATE TABLE halls (name text DEFAULT 'public.marker'::regclass::text) | 2BP01
+          CREATE VIEW halls AS TABLE totals | DROP VIEW totals | 42P01
+          DROP INDEX early.halls_id_idx | CREATE TABLE early.halls (id int); CREATE INDEX ON early.halls (id) | ``
+          CREATE FUNCTION hall_count() RETURNS int RETURN 1 | CREATE TABLE halls () | ``
+          CREATE TABLE halls (state mood) | DROP TYPE mood CASCADE | 42704
           """)
-  void abortsTheSecondOfTwoDependentChanges(String firstChange, String secondChange)
+  void ordersTwoDependentChanges(String firstChange, String secondChange, String sqlStateAfterWait)
       throws Exception {
     execute(
         first, "CREATE TABLE early.other (id int); CREATE INDEX halls_id_idx ON early.other (id)");
     execute(second, "BEGIN");
     execute(second, secondChange);
-    // Its trial succeeds on the old schema, so only certification can find the conflict.
-    try (AutoCloseable ignored = getCluster().holdApply("replica-2", "public.payments")) {
-      execute(first, "INSERT INTO payments VALUES (1)");
-      execute(first, firstChange);
-      assertFails(second, "COMMIT", "40001");
-    }
+    CompletableFuture<String> sqlState =
+        LockWaits.runUntilBlocked(getCluster(), first, firstChange);
+    boolean isWaiting = !sqlState.isDone();
+    expectCommit(isWaiting);
+    assertThat(sqlState.join()).matches(isWaiting ? sqlStateAfterWait : "");
   }
 
   @ParameterizedTest
@@ -301,7 +315,7 @@ class ConfinedSchemaChangeTest {
   void createsATableAsIfThePreviousChangeWereApplied(
       String change, String name, String expectedSqlState) throws Exception {
     CompletableFuture<String> sqlState;
-    try (AutoCloseable ignored = getCluster().holdApply("replica-2", "public.marker")) {
+    try (AutoCloseable ignored = getCluster().holdApply(otherId, "public.marker")) {
       execute(first, "INSERT INTO marker VALUES (1)");
       execute(first, change);
       sqlState = CompletableFuture.supplyAsync(() -> createTable(name));
@@ -321,12 +335,11 @@ class ConfinedSchemaChangeTest {
 
   @ParameterizedTest
   @CsvSource({
-    "INSERT INTO scans VALUES (2), true",
-    "TRUNCATE late_scans, true",
-    "INSERT INTO scans VALUES (1), false"
+    "INSERT INTO scans VALUES (2), false",
+    "TRUNCATE late_scans, false",
+    "INSERT INTO scans VALUES (1), true"
   })
-  void truncatesOnePartitionBesideTheUsersOfAnother(String write, boolean commits)
-      throws Exception {
+  void truncatesOnePartitionBesideTheUsersOfAnother(String write, boolean waits) throws Exception {
     execute(
         first,
         """
@@ -334,13 +347,16 @@ class ConfinedSchemaChangeTest {
         CREATE TABLE early_scans PARTITION OF scans FOR VALUES IN (1);
         CREATE TABLE late_scans PARTITION OF scans DEFAULT
         """);
+    selectReplica(second, homeId);
     execute(second, "BEGIN");
     execute(second, "SELECT lazyrep.transaction_id()");
     execute(second, write);
-    try (AutoCloseable ignored = getCluster().holdApply("replica-2", "public.scans")) {
-      execute(first, "TRUNCATE early_scans");
-      expectCommit(commits);
-    }
+    CompletableFuture<String> truncation =
+        LockWaits.runUntilBlocked(getCluster(), first, "TRUNCATE early_scans");
+    assertThat(truncation.isDone()).isNotEqualTo(waits);
+    execute(second, "COMMIT");
+    assertThat(truncation.join()).isEmpty();
+    assertThat(queryValue(second, "SELECT count(*) FROM early_scans")).isEqualTo("0");
   }
 
   @ParameterizedTest
@@ -361,7 +377,7 @@ class ConfinedSchemaChangeTest {
     execute(second, "TRUNCATE marker");
     execute(second, "TABLE orders");
     execute(first, "TRUNCATE venues; CREATE TABLE halls ()");
-    try (Connection reader = openSession(2, "replica-2")) {
+    try (Connection reader = openSession(2, otherId)) {
       execute(reader, "TABLE halls");
     }
     String block = "DO $$ BEGIN " + code + "; END $$";
@@ -385,11 +401,11 @@ class ConfinedSchemaChangeTest {
   void generatesTheSameNamesBesideAnUncommittedRelation() throws SQLException {
     execute(second, "BEGIN");
     execute(second, "CREATE TABLE halls_pkey ()");
-    execute(first, "CREATE TABLE halls (id int PRIMARY KEY)");
-    try (Connection reader = openSession(2, "replica-2")) {
+    String creation = "CREATE TABLE halls (id int PRIMARY KEY)";
+    assertThat(LockWaits.commitAheadOf(getCluster(), second, first, creation)).isEmpty();
+    for (Connection reader : List.of(first, second)) {
       assertThat(queryValue(reader, "SELECT indexname FROM pg_indexes WHERE tablename = 'halls'"))
-          .isEqualTo("halls_pkey");
+          .isEqualTo("halls_pkey1");
     }
-    assertFails(second, "COMMIT", "40001");
   }
 }

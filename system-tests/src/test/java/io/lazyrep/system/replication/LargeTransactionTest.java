@@ -9,6 +9,7 @@ import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.system.support.FaultHistory;
+import io.lazyrep.system.support.LockWaits;
 import io.lazyrep.system.support.SharedClusters;
 import io.lazyrep.system.support.Sql;
 import io.lazyrep.system.support.TestCluster;
@@ -48,6 +49,8 @@ class LargeTransactionTest {
     cluster.execute(
         "DROP TABLE IF EXISTS t, log; CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE, note text);"
             + " CREATE TABLE log (entry int); INSERT INTO t SELECT n, n, 'old' FROM generate_series(1, 500) n");
+    // The lease of an earlier test would send all writers to one replica.
+    cluster.waitUntil("no table is leased", () -> cluster.getStatus().lease().tables().isEmpty());
   }
 
   @ParameterizedTest
@@ -171,10 +174,7 @@ class LargeTransactionTest {
       Sql.execute(small, "SET lazyrep.replica = 'replica-2'");
       Sql.execute(large, script + otherStatement + "; COMMIT");
       Sql.execute(large, script + otherStatement);
-      try (AutoCloseable ignored = cluster.holdApply("replica-1", "public.t")) {
-        Sql.execute(small, "UPDATE t SET note = 'small' WHERE id = 100");
-        Sql.assertFails(large, "COMMIT", "40001");
-      }
+      LockWaits.assertExcluded(cluster, large, small, "UPDATE t SET note = 'small' WHERE id = 100");
     }
   }
 

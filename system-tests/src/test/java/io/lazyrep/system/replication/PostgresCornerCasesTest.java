@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.system.support.LockWaits;
 import io.lazyrep.system.support.SharedClusters;
 import io.lazyrep.system.support.Sql;
 import io.lazyrep.system.support.TestCluster;
@@ -196,8 +197,8 @@ class PostgresCornerCasesTest {
         execute(second, "UPDATE prices SET note = note WHERE code = 2");
         execute(first, "COMMIT");
         execute(first, "BEGIN; " + upsert);
-        execute(second, "UPDATE prices SET note = note WHERE code = 1");
-        assertFails(first, "COMMIT", "40001");
+        LockWaits.assertExcluded(
+            cluster, first, second, "UPDATE prices SET note = note WHERE code = 1");
       }
     }
     execute(first, "DROP TABLE prices");
@@ -217,8 +218,7 @@ class PostgresCornerCasesTest {
               + target
               + " AS s VALUES (1, 5) ON CONFLICT (id) DO UPDATE SET total = s.total + 1 WHERE ";
       execute(first, "BEGIN; " + upsert + "s.total < 0");
-      execute(second, upsert + "s.total >= 0");
-      assertFails(first, "COMMIT", "40001");
+      LockWaits.assertExcluded(cluster, first, second, upsert + "s.total >= 0");
     }
     assertOnBothReplicas("SELECT total FROM stock", "3");
   }
@@ -262,8 +262,10 @@ class PostgresCornerCasesTest {
     execute(
         first,
         "UPDATE allowed SET id = id; INSERT INTO with_domain VALUES (1); INSERT INTO with_index VALUES (1); DELETE FROM allowed WHERE id = 1");
+    // The origin can commit in place, without the applier.
+    boolean isFirstOrigin = queryValue(first, "SHOW lazyrep.last_replica").equals("replica-1");
     assertOnBothReplicas("SELECT count(*) FROM with_domain, with_index", "2");
-    assertOnBothReplicas(isValid, "f");
+    assertThat(queryValue(isFirstOrigin ? second : first, isValid)).isEqualTo("f");
     assertFails(second, "INSERT INTO with_domain VALUES (1)", "22012");
     execute(first, "DROP TABLE with_domain, with_index");
   }
@@ -286,14 +288,18 @@ class PostgresCornerCasesTest {
   @Test
   void endsOnlyTheSessionWhoseTemporaryViewBlocksADrop() throws SQLException {
     execute(first, "CREATE TABLE viewed (id int)");
-    execute(first, "CREATE TEMP VIEW dependent AS TABLE viewed");
-    try (Connection bystander = connectTo("replica-1")) {
-      execute(bystander, "CREATE TEMP TABLE unrelated AS SELECT 1");
-      execute(second, "DROP TABLE viewed");
+    boolean isFirstHome = queryValue(first, "SHOW lazyrep.last_replica").equals("replica-1");
+    String otherId = isFirstHome ? "replica-2" : "replica-1";
+    try (Connection owner = connectTo(otherId);
+        Connection bystander = connectTo(otherId)) {
+      // Plain DDL would run at home, where the view prevents the drop as on one server.
+      execute(owner, "DO $$BEGIN CREATE TEMP VIEW dependent AS TABLE viewed; END$$");
+      execute(bystander, "DO $$BEGIN CREATE TEMP TABLE unrelated AS SELECT 1; END$$");
+      execute(first, "DROP TABLE viewed");
       assertThat(queryValue(bystander, "TABLE unrelated")).isEqualTo("1");
       assertFails(bystander, "TABLE viewed", "42P01");
+      assertFails(owner, "TABLE dependent", "40001");
     }
-    assertFails(first, "TABLE dependent", "40001");
   }
 
   @Test
@@ -360,15 +366,13 @@ class PostgresCornerCasesTest {
     execute(
         first,
         "BEGIN; UPDATE jobs SET state = 'done' WHERE id = (SELECT min(id) FROM (SELECT id FROM jobs WHERE id < 3 FOR UPDATE) locked)");
-    execute(second, "DELETE FROM jobs WHERE id = 2");
-    assertFails(first, "COMMIT", "40001");
+    LockWaits.assertExcluded(cluster, first, second, "DELETE FROM jobs WHERE id = 2");
     // The subquery locks row 3 before it reaches row 4, the only one that the outer condition
     // accepts.
     execute(
         first,
         "BEGIN; UPDATE jobs SET state = 'done' WHERE id IN (SELECT id FROM jobs WHERE id > 2 ORDER BY id LIMIT 2 FOR UPDATE) AND id = 4");
-    execute(second, "DELETE FROM jobs WHERE id = 3");
-    assertFails(first, "COMMIT", "40001");
+    LockWaits.assertExcluded(cluster, first, second, "DELETE FROM jobs WHERE id = 3");
   }
 
   @Test
@@ -381,16 +385,14 @@ class PostgresCornerCasesTest {
         CREATE FUNCTION lock_doctors(clause text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
           EXECUTE 'SELECT FROM doctors ' || clause; END $$""");
     execute(first, "BEGIN; SELECT lock_doctors('FOR UPDATE')");
-    execute(second, "DELETE FROM doctors WHERE id = 1");
-    assertFails(first, "COMMIT", "40001");
+    LockWaits.assertExcluded(cluster, first, second, "DELETE FROM doctors WHERE id = 1");
     execute(
         first,
         """
         CREATE OR REPLACE FUNCTION lock_doctors(clause text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
           EXECUTE 'SELECT FROM doctors FOR ' || clause; END $$""");
     execute(first, "BEGIN; SELECT lock_doctors('UPDATE')");
-    execute(second, "DELETE FROM doctors WHERE id = 2");
-    assertFails(first, "COMMIT", "40001");
+    LockWaits.assertExcluded(cluster, first, second, "DELETE FROM doctors WHERE id = 2");
     execute(first, "DROP FUNCTION lock_doctors");
   }
 
@@ -460,8 +462,7 @@ class PostgresCornerCasesTest {
         first,
         "CREATE ROLE clerk; GRANT clerk TO lazyrep; CREATE TABLE restricted AS SELECT 1 AS id, 2 AS secret; GRANT SELECT (id), UPDATE (id) ON restricted TO clerk");
     execute(first, "BEGIN; SET LOCAL ROLE clerk; SELECT id FROM restricted FOR UPDATE");
-    execute(second, "DELETE FROM restricted");
-    assertFails(first, "COMMIT", "40001");
+    LockWaits.assertExcluded(cluster, first, second, "DELETE FROM restricted");
   }
 
   @Test
@@ -492,8 +493,7 @@ class PostgresCornerCasesTest {
     execute(second, insert);
     execute(first, "COMMIT");
     execute(first, "BEGIN; SELECT lock_parents()");
-    execute(second, "UPDATE parents SET id = id");
-    assertFails(first, "COMMIT", "40001");
+    LockWaits.assertExcluded(cluster, first, second, "UPDATE parents SET id = id");
   }
 
   @Test
@@ -502,8 +502,7 @@ class PostgresCornerCasesTest {
     String sale =
         "LOCK sales IN SHARE UPDATE EXCLUSIVE MODE; INSERT INTO sales SELECT count(*) FROM sales";
     execute(first, "BEGIN; " + sale);
-    execute(second, sale);
-    assertFails(first, "COMMIT", "40001");
+    LockWaits.assertExcluded(cluster, first, second, sale);
   }
 
   @Test

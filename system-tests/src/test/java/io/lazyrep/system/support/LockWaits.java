@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.postgresql.PGConnection;
 
@@ -45,13 +46,13 @@ public final class LockWaits {
    */
   public static void assertExcluded(
       TestCluster cluster, Connection holder, Connection rival, String sql) throws SQLException {
+    // A replay would otherwise hide the abort, unless the holder was idle for some time.
+    Sql.execute(holder, "SELECT clock_timestamp()");
     CompletableFuture<String> sqlState = runUntilBlocked(cluster, rival, sql);
-    if (sqlState.isDone()) {
-      Sql.assertFails(holder, "COMMIT", "40001");
-    } else {
-      Sql.execute(holder, "COMMIT");
-    }
-    assertThat(sqlState.join()).as(sql).isEmpty();
+    String expectedSqlState = sqlState.isDone() ? "40001" : "";
+    assertThat(List.of(Sql.startStatement(holder, "COMMIT").join(), sqlState.join()))
+        .as("the SQLSTATEs of the holder's COMMIT and of %s", sql)
+        .containsExactly(expectedSqlState, "");
   }
 
   private static boolean hasWaiter(Connection observer, String query) {
