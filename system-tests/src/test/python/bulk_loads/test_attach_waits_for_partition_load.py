@@ -1,17 +1,13 @@
-"""Statements that do not conflict with the load of another partition wait for it, and get 55P03.
+"""Statements that do not conflict with the load of another partition must not wait for it.
 
-Promise: docs/sql.md says that TRUNCATE and ATTACH PARTITION conflict only with writes to their partition, and that
-  partitions are truncated concurrently.
 Trigger: a transaction has truncated one partition and is still running. Other sessions have a lock_timeout.
-Expected: all commit, as on one server and with c1b740d.
-Cause: Batch.listTreeLocks takes the tree's lock exclusively for ATTACH PARTITION.
+Cause: ATTACH PARTITION took a cluster-wide lock of the tree.
 """
 
 import concurrent.futures
 
 import pytest
 
-from support.known_issues import known_issue
 from support.sql import execute, try_execute
 
 SCHEMA = """
@@ -20,7 +16,6 @@ SCHEMA = """
 STATEMENTS = ["DO $$BEGIN TRUNCATE sales_2; END$$", "ALTER TABLE sales ATTACH PARTITION sales_3 FOR VALUES IN (3)"]
 
 
-@known_issue("SQLSTATEs, where None is success: .*'55P03'", race="the load may end before the other statements begin")
 @pytest.mark.cluster(dispatchers=1)
 def test_attach_waits_for_partition_load(cluster):
     cluster.execute(SCHEMA)

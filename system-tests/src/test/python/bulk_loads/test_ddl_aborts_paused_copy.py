@@ -1,7 +1,7 @@
-"""DDL on a partition tree aborts an autocommit COPY whose client pauses for 2 s.
+"""DDL on one partition must neither wait for a paused COPY into another, nor abort it.
 
 Trigger: the client of a COPY into events_1 sends nothing, while another creates an index on events_2.
-Cause: BatchExecution.end starts the fence timer after each batch of CopyData, and it releases the COPY's lock too.
+Cause: DDL was certified for the whole tree.
 """
 
 import concurrent.futures
@@ -10,12 +10,10 @@ import psycopg
 import pytest
 
 from support.cluster import Cluster
-from support.known_issues import known_issue
 
-MAX_PAUSE_SECONDS = 10
+DDL_TIMEOUT_SECONDS = 60
 
 
-@known_issue("the COPY got 40001", race="the DDL may not start within the pause")
 def test_ddl_aborts_paused_copy():
     with Cluster(replicas=1, dispatchers=1) as cluster, \
             concurrent.futures.ThreadPoolExecutor(1) as executor:
@@ -28,7 +26,6 @@ def test_ddl_aborts_paused_copy():
             with loader.cursor().copy("COPY events_1 FROM STDIN") as copy:
                 copy.write("1\n")
                 ddl = executor.submit(cluster.retry_transaction, "CREATE INDEX ON events_2 (region)")
-                concurrent.futures.wait([ddl], timeout=MAX_PAUSE_SECONDS)
+                ddl.result(DDL_TIMEOUT_SECONDS)
         except psycopg.errors.SerializationFailure:
             pytest.fail("the COPY got 40001")
-        ddl.result()

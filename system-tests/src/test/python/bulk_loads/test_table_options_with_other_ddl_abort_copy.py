@@ -1,18 +1,15 @@
-"""DDL on a partition tree waits for a COPY whose client does not pause.
+"""DDL on one partition must not abort a COPY into its sibling.
 
-Trigger: one transaction sets options of a partition and runs other DDL on it during a COPY into its sibling.
-Suspected cause: the COPY lock is omitted for MAINTENANCE_OPTIONS. FenceRequest.merge ignores DDL without tables,
-  and a started transaction takes no COPY lock later."""
+Trigger: one transaction sets options of a partition and runs other DDL on it during that COPY.
+Cause: DDL was certified for the whole tree."""
 
 import pytest
 
-from support.known_issues import known_issue
 from support.slow_copy import run_during_copy
 
 OPTIONS = "ALTER TABLE p2 SET (fillfactor = 60)"
 
 
-@known_issue(".*'40001 could not serialize access", race="the COPY may end before the DDL")
 @pytest.mark.cluster(dispatchers=1)
 def test_table_options_with_other_ddl_abort_copy(cluster):
     cluster.retry_transaction("""CREATE TABLE p (id int PRIMARY KEY, v text) PARTITION BY RANGE (id);

@@ -28,7 +28,8 @@ class ConfinedChangeTest {
     assertThat(commitConfined(Set.of(3L), Set.of(2L))).isTrue();
     assertThat(commitConfined(Set.of(2L), Set.of())).as("changes a used name").isFalse();
     assertThat(commitConfined(Set.of(4L), Set.of(1L))).as("uses a changed name").isFalse();
-    assertThat(commit(true, Definitions.listAccesses(Set.of(5L), Set.of(), true, 0))).isFalse();
+    assertThat(commit(true, Definitions.listAccesses(Set.of(5L), Set.of(), Set.of(), true, 0)))
+        .isFalse();
     assertThat(commit(false, List.of())).as("a writer that depends on the schema").isTrue();
   }
 
@@ -60,7 +61,7 @@ class ConfinedChangeTest {
   }
 
   private boolean commitConfined(Set<Long> changedNames, Set<Long> usedNames) {
-    return commit(true, Definitions.listAccesses(changedNames, usedNames, false, 0));
+    return commit(true, Definitions.listAccesses(changedNames, Set.of(), usedNames, false, 0));
   }
 
   private boolean commit(boolean changesSchema, List<TableAccess> accesses) {

@@ -3,6 +3,7 @@ package io.lazyrep.core.writeset;
 import io.lazyrep.core.Hashing;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -41,11 +42,13 @@ public final class Definitions {
    * Returns the accesses of a confined change.
    *
    * @param changedNames the keys of the names that it creates, alters or drops
+   * @param affectedNames the keys of further names whose versions it raises, without a conflict
    * @param usedNames the keys of the names whose meaning it can depend on
    * @param dependsOnAllNames whether it conflicts with every concurrent schema change
    */
   public static List<TableAccess> listAccesses(
       Set<Long> changedNames,
+      Set<Long> affectedNames,
       Set<Long> usedNames,
       boolean dependsOnAllNames,
       long snapshotVersion) {
@@ -61,7 +64,9 @@ public final class Definitions {
                 .mapToLong(Long::longValue)
                 .toArray(),
             NO_KEYS));
-    for (long name : changedNames) {
+    Set<Long> raisedNames = new LinkedHashSet<>(changedNames);
+    raisedNames.addAll(affectedNames);
+    for (long name : raisedNames) {
       accesses.add(
           new TableAccess(
               NAME_PREFIX + Long.toHexString(name),

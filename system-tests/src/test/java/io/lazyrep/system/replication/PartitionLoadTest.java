@@ -5,9 +5,11 @@ import static io.lazyrep.system.support.Sql.queryValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.EngineKind;
+import io.lazyrep.system.support.LockWaits;
 import io.lazyrep.system.support.SharedClusters;
 import io.lazyrep.system.support.Sql;
 import io.lazyrep.system.support.TestCluster;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
@@ -24,14 +26,11 @@ import org.postgresql.copy.CopyIn;
 
 /** The workers of {@code pg_restore --jobs} truncate and fill a table, and retry nothing. */
 class PartitionLoadTest {
+  private static final int ROW_COUNT = 100_000;
+
   @RegisterExtension
   static final SharedClusters CLUSTERS =
-      new SharedClusters(
-          builder ->
-              builder
-                  .certifiers(1)
-                  .dispatchers(1)
-                  .set("dispatcher.fence_idle_timeout_ms", 600_000));
+      new SharedClusters(builder -> builder.certifiers(1).dispatchers(1));
 
   private final TestCluster cluster = CLUSTERS.get(EngineKind.POSTGRES);
 
@@ -56,19 +55,79 @@ class PartitionLoadTest {
   @ParameterizedTest
   @CsvSource({
     "early_scans, CREATE INDEX ON late_scans (day)",
-    "early_scans, ALTER TABLE ONLY scans ADD PRIMARY KEY (day)",
-    "early_sales, TRUNCATE ONLY late_sales"
+    "early_scans, ALTER TABLE late_scans ADD PRIMARY KEY (day)",
+    "early_scans, CREATE INDEX ON ONLY scans (day)",
+    "early_scans, ALTER INDEX scans_key ATTACH PARTITION late_scans_key",
+    "early_scans, DROP INDEX late_scans_key",
+    "early_sales, TRUNCATE ONLY late_sales",
+    "early_sales, TRUNCATE ONLY sales",
+    "sales, ALTER TABLE late_sales ADD PRIMARY KEY (day)"
   })
-  void conflictingStatementWaitsForTheLoad(String table, String statement) throws Exception {
-    try (Connection loader = startLoad(table);
-        Connection other = cluster.connect();
-        Connection observer = cluster.connect()) {
-      CompletableFuture<String> result = startWaitingStatement(other, statement, observer);
+  void changesAnotherMemberDuringTheLoad(String table, String statement) throws SQLException {
+    cluster.execute(
+        "CREATE UNIQUE INDEX scans_key ON ONLY scans (day); CREATE UNIQUE INDEX late_scans_key ON late_scans (day)");
+    try (Connection loader = startLoad(table)) {
+      cluster.execute(statement);
 
       execute(loader, "COMMIT");
 
-      assertThat(result.get(1, TimeUnit.MINUTES)).isEmpty();
-      assertThat(queryValue(observer, "SELECT count(*) FROM " + table)).isEqualTo("1");
+      assertThat(queryValue(loader, "SELECT count(*) FROM " + table)).isEqualTo("1");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "early_scans, CREATE INDEX ON early_scans (day)",
+    "early_scans, CREATE INDEX ON scans (day)",
+    "early_sales, ALTER TABLE sales ADD note text"
+  })
+  void conflictingStatementWaitsForTheLoad(String table, String statement) throws SQLException {
+    try (Connection loader = startLoad(table);
+        Connection other = cluster.connect()) {
+      assertThat(LockWaits.commitAheadOf(cluster, loader, other, statement)).isEmpty();
+
+      assertThat(queryValue(other, "SELECT count(*) FROM " + table)).isEqualTo("1");
+    }
+  }
+
+  /** The renamed index gives the partition other conflict keys, and takes no lock of it. */
+  @ParameterizedTest
+  @CsvSource({
+    "REPEATABLE READ, early_scans, false",
+    "READ COMMITTED, early_scans, false",
+    "REPEATABLE READ, late_scans, true",
+    "READ COMMITTED, late_scans, true"
+  })
+  void newKeysAbortOnlyTheWritersOfTheirPartition(String level, String table, boolean commits)
+      throws SQLException {
+    cluster.execute("CREATE UNIQUE INDEX by_day ON " + table + " (day)");
+    try (Connection writer = cluster.connect()) {
+      execute(writer, "BEGIN ISOLATION LEVEL " + level);
+      execute(writer, "SELECT lazyrep.transaction_id()");
+      execute(writer, "INSERT INTO scans VALUES (1)");
+
+      cluster.execute("ALTER INDEX by_day RENAME TO by_date");
+
+      assertThat(Sql.startStatement(writer, "COMMIT").join()).isEqualTo(commits ? "" : "40001");
+    }
+  }
+
+  @Test
+  void commitsConcurrentChangesOfTwoPartitions() throws SQLException {
+    try (Connection builder = cluster.connect()) {
+      execute(builder, "BEGIN; CREATE INDEX ON early_scans (day)");
+      cluster.execute("CREATE INDEX ON late_scans (day)", "CREATE INDEX ON ONLY scans (day)");
+      execute(builder, "COMMIT");
+    }
+    cluster.assertReplicasIdentical();
+  }
+
+  @Test
+  void migrationCannotMissTheRowOfAPartitionThatItHasQueried() throws SQLException {
+    try (Connection migration = cluster.connect()) {
+      execute(migration, "BEGIN; SELECT count(*), clock_timestamp() FROM scans");
+      cluster.execute("INSERT INTO scans VALUES (1)");
+      Sql.assertFails(migration, "DROP TABLE early_scans; COMMIT", "40001");
     }
   }
 
@@ -85,24 +144,25 @@ class PartitionLoadTest {
   }
 
   /** A dump with {@code --load-via-partition-root} is loaded without a truncation. */
-  @Test
-  void ddlWaitsForRunningCopyAndPrecedesLaterOnes() throws Exception {
-    try (Connection first = cluster.connect();
-        Connection second = cluster.connect();
-        Connection other = cluster.connect();
-        Connection observer = cluster.connect()) {
-      CopyIn copy = startCopy(first);
-      startCopy(second).endCopy();
+  @ParameterizedTest
+  @CsvSource({"early_scans, true", "late_scans, false"})
+  void ddlWaitsOnlyForACopyIntoItsPartition(String table, boolean waits) throws Exception {
+    try (Connection loader = cluster.connect();
+        Connection other = cluster.connect()) {
+      CopyIn copy = startCopy(loader);
+      // The server locks a partition for its first row, and reads ahead before that.
+      byte[] rows = "1\n".repeat(ROW_COUNT - 1).getBytes(StandardCharsets.UTF_8);
+      copy.writeToCopy(rows, 0, rows.length);
+      copy.flushCopy();
+      cluster.waitUntil("the lock of early_scans", () -> isLocked(other, "early_scans"));
       CompletableFuture<String> result =
-          startWaitingStatement(other, "CREATE INDEX ON late_scans (day)", observer);
-      execute(second, "SET lock_timeout = '100ms'");
-      cluster.waitUntil("a later COPY waits", () -> result.isDone() || isCopyBlocked(second));
-      assertThat(result).isNotDone();
+          LockWaits.runUntilBlocked(cluster, other, "CREATE INDEX ON " + table + " (day)");
+      assertThat(result.isDone()).isNotEqualTo(waits);
 
-      assertThat(copy.endCopy()).isEqualTo(1);
+      assertThat(copy.endCopy()).isEqualTo(ROW_COUNT);
 
       assertThat(result.get(1, TimeUnit.MINUTES)).isEmpty();
-      assertThat(queryValue(observer, "SELECT count(*) FROM scans")).isEqualTo("2");
+      assertThat(queryValue(other, "SELECT count(*) FROM scans")).isEqualTo("" + ROW_COUNT);
     }
   }
 
@@ -157,39 +217,17 @@ class PartitionLoadTest {
     }
   }
 
-  private static CopyIn startEmptyCopy(Connection connection) throws SQLException {
-    return connection
-        .unwrap(PGConnection.class)
-        .getCopyAPI()
-        .copyIn("COPY public.scans FROM STDIN");
-  }
-
   private static CopyIn startCopy(Connection connection) throws SQLException {
-    CopyIn copy = startEmptyCopy(connection);
+    CopyIn copy =
+        connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY public.scans FROM STDIN");
     copy.writeToCopy(new byte[] {'1', '\n'}, 0, 2);
     copy.flushCopy();
     return copy;
   }
 
-  private static boolean isCopyBlocked(Connection connection) {
-    try {
-      startEmptyCopy(connection).endCopy();
-      return false;
-    } catch (SQLException exception) {
-      assertThat(exception.getSQLState()).isEqualTo("55P03");
-      return true;
-    }
-  }
-
-  private CompletableFuture<String> startWaitingStatement(
-      Connection connection, String statement, Connection observer) throws SQLException {
-    String waitQuery =
-        "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND pid = "
-            + queryValue(connection, "SELECT pg_backend_pid()");
-    CompletableFuture<String> result = Sql.startStatement(connection, statement);
-    cluster.waitUntil(
-        "the statement waits or ends", () -> result.isDone() || hasWaiter(observer, waitQuery));
-    return result;
+  private static boolean isLocked(Connection connection, String table) {
+    String sql = "DO $$BEGIN LOCK " + table + " IN SHARE MODE NOWAIT; END$$";
+    return Sql.startStatement(connection, sql).join().equals("55P03");
   }
 
   private Connection startLoad(String table) throws SQLException {
@@ -198,13 +236,5 @@ class PartitionLoadTest {
     execute(connection, "TRUNCATE ONLY " + table);
     execute(connection, "INSERT INTO " + table + " VALUES (1)");
     return connection;
-  }
-
-  private static boolean hasWaiter(Connection observer, String waitQuery) {
-    try {
-      return queryValue(observer, waitQuery).equals("1");
-    } catch (SQLException exception) {
-      throw new IllegalStateException(exception);
-    }
   }
 }

@@ -42,8 +42,8 @@ import org.jspecify.annotations.Nullable;
  * <p>As in PostgreSQL, {@code FOR UPDATE} excludes new references and {@code FOR KEY SHARE} is one.
  * So the first also takes the row's referenceable keys, and the second only shares those.
  *
- * <p>A partition counts as its root, with one exception. A truncation without DDL locks only its
- * own name, which every use of its rows references.
+ * <p>A member of a partition or inheritance tree counts as its root, except for {@link
+ * MemberLocks}.
  */
 final class ConflictKeyBuilder {
   private static final long NULL_MARKER = 0x6e756c6cL;
@@ -76,7 +76,7 @@ final class ConflictKeyBuilder {
   private final long snapshotVersion;
   private final IndexSettingsHistory indexSettings;
   private final Map<String, Access> accesses = new LinkedHashMap<>();
-  private final Set<Long> truncatedOids = new HashSet<>(0);
+  private final MemberLocks memberLocks;
   private final List<CaptureEvent> keyedEvents = new ArrayList<>();
   private final IdentityHashMap<byte[], RowImage> derivedRecords = new IdentityHashMap<>(0);
 
@@ -96,11 +96,7 @@ final class ConflictKeyBuilder {
     this.catalog = catalog;
     this.snapshotVersion = snapshotVersion;
     indexSettings = new IndexSettingsHistory(events);
-    for (CaptureEvent event : events) {
-      if (!changesSchema && event.kind() == CaptureEvent.TRUNCATE) {
-        truncatedOids.add(event.relationOid());
-      }
-    }
+    memberLocks = new MemberLocks(catalog, events, changesSchema, leasedTables);
     addTableLocks(events, statementVersions, leasedTables);
     addExclusiveReadLocks(events, changesSchema, leasedTables);
     for (CaptureEvent event : events) {
@@ -155,8 +151,10 @@ final class ConflictKeyBuilder {
           boolean excludesWriters =
               leasedTables.contains(rootName) && writeProtectedOids.contains(event.relationOid());
           getAccess(rootName).raiseToWrite();
-          lockTable(
-              findLockName(event.relationOid(), rootName),
+          getAccess(rootName).scopes.addWholeTable();
+          lockRelation(
+              event.relationOid(),
+              rootName,
               (ignoresRows || excludesWriters) && version > 0
                   ? Long.MAX_VALUE
                   : Math.max(version, snapshotVersion));
@@ -169,8 +167,9 @@ final class ConflictKeyBuilder {
           String rootName = catalog.findRootName(event.relationOid());
           if (rootName != null && isExclusive(rootName)) {
             lockTable(rootName, snapshotVersion);
-          } else if (rootName != null && truncatedOids.contains(event.relationOid())) {
-            lockTable(findLockName(event.relationOid(), rootName), snapshotVersion);
+          } else if (rootName != null
+              && memberLocks.isLockedSeparately(event.relationOid(), rootName)) {
+            lockRelation(event.relationOid(), rootName, snapshotVersion);
           }
         }
       }
@@ -200,22 +199,25 @@ final class ConflictKeyBuilder {
       String name = ReadLocks.getName(rootName);
       if (leasedTables.names().contains(name) || !(changesSchema || changedOids.contains(oid))) {
         lockTable(name, snapshotVersion);
-      } else if (leasedTables.isAll() && findLockName(oid, rootName).equals(rootName)) {
+      } else if (leasedTables.isAll()
+          && (catalog.findMemberName(oid) == null
+              || !memberLocks.isLockedSeparately(oid, rootName))) {
         // A routine can have locked it. The earlier readers have run at home, or were drained.
         lockTable(name, Long.MAX_VALUE);
       }
     }
   }
 
-  private String findLockName(long oid, String rootName) {
-    return truncatedOids.contains(oid)
-        ? Objects.requireNonNullElse(catalog.findPartitionName(oid), rootName)
-        : rootName;
+  private void lockRelation(long oid, String rootName, long stableSinceVersion) {
+    String name = memberLocks.findLockName(oid, rootName);
+    if (name != null) {
+      lockTable(name, stableSinceVersion);
+    }
   }
 
-  /** Returns whether {@code oid} is a partition that the transaction has truncated. */
-  private boolean addPartitionAccess(long oid) {
-    String name = catalog.findPartitionName(oid);
+  /** Returns whether {@code oid} is a member of a tree that the transaction has truncated. */
+  private boolean addMemberAccess(long oid) {
+    String name = catalog.findMemberName(oid);
     return name != null && getAccess(name).mode == TableAccess.Mode.EXCLUSIVE;
   }
 
@@ -248,7 +250,7 @@ final class ConflictKeyBuilder {
     for (CaptureEvent event : events) {
       if (event.kind() == CaptureEvent.WEAK_TABLE_LOCK) {
         Optional.ofNullable(catalog.findRootName(event.relationOid())).ifPresent(this::getAccess);
-        addPartitionAccess(event.relationOid());
+        addMemberAccess(event.relationOid());
       }
     }
   }
@@ -346,7 +348,7 @@ final class ConflictKeyBuilder {
       }
     }
     Access access = getAccess(table.rootName());
-    if (access.mode == TableAccess.Mode.EXCLUSIVE || addPartitionAccess(table.oid())) {
+    if (access.mode == TableAccess.Mode.EXCLUSIVE || addMemberAccess(table.oid())) {
       return;
     }
     if (event.kind() == CaptureEvent.FOR_UPDATE) {

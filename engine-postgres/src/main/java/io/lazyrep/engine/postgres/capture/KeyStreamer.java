@@ -7,6 +7,7 @@ import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.changes.Step;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +47,7 @@ final class KeyStreamer {
         header.tables().stream()
             .filter(access -> access.mode() == TableAccess.Mode.EXCLUSIVE)
             .map(TableAccess::table)
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(HashSet::new));
   }
 
   /** Returns the tables that are locked as a whole, by root name. */
@@ -79,7 +80,7 @@ final class KeyStreamer {
 
   private boolean hasOwnKeys(Table table, RowBlock block) {
     return !exclusiveTables.contains(table.rootName())
-        && !exclusiveTables.contains(table.name().toString())
+        && !exclusiveTables.contains(catalog.findMemberName(table.oid()))
         && (block.hasOldImages() || !table.keys().constraintKeys().isEmpty());
   }
 

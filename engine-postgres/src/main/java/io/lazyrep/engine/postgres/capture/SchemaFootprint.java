@@ -38,6 +38,7 @@ final class SchemaFootprint {
   private final Set<String> lookupSchemas;
 
   private final Set<Long> changedNames = new HashSet<>();
+  private final Set<Long> affectedNames = new HashSet<>(0);
   private final Set<Long> usedNames = new HashSet<>();
   private boolean dependsOnAllNames;
   private long namesHashDifference;
@@ -95,7 +96,9 @@ final class SchemaFootprint {
     // The analysis of a statement on a tree depends on all of its members.
     String rootName = catalog.findRootName(event.relationOid());
     if (rootName != null) {
-      changedNames.add(Definitions.hashName(rootName));
+      // A change of a parent locks each member that it affects, and so changes that name too.
+      (catalog.findMemberName(event.relationOid()) == null ? changedNames : affectedNames)
+          .add(Definitions.hashName(rootName));
     }
   }
 
@@ -170,6 +173,7 @@ final class SchemaFootprint {
   }
 
   List<TableAccess> listAccesses(long snapshotVersion) {
-    return Definitions.listAccesses(changedNames, usedNames, dependsOnAllNames, snapshotVersion);
+    return Definitions.listAccesses(
+        changedNames, affectedNames, usedNames, dependsOnAllNames, snapshotVersion);
   }
 }

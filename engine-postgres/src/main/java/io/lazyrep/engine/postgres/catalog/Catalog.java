@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * the catalog that it was reloaded from.
  */
 public final class Catalog {
+  private static final String ROOT_MEMBER_SUFFIX = " (only)";
+
   /** Every permanent relation but the indexes, which belong to the rows of their table. */
   final Long2ObjectOpenHashMap<CatalogRows> relations;
 
@@ -99,6 +101,7 @@ public final class Catalog {
       roots = new HashMap<>();
       for (Map.Entry<Long, String> member : treeRootNames.entrySet()) {
         roots.put(String.valueOf(findName(member.getKey())), member.getValue());
+        roots.put(member.getValue() + ROOT_MEMBER_SUFFIX, member.getValue());
       }
       rootsByMemberName = roots;
     }
@@ -114,8 +117,7 @@ public final class Catalog {
   public List<TreeMember> findTreeMembers(Set<String> names) {
     return treeRootNames.entrySet().stream()
         .filter(member -> names.contains(String.valueOf(findName(member.getKey()))))
-        .map(
-            member -> new TreeMember(member.getValue(), findPartitionName(member.getKey()) != null))
+        .map(member -> new TreeMember(member.getValue(), isLeafPartition(member.getKey())))
         .toList();
   }
 
@@ -132,16 +134,31 @@ public final class Catalog {
     return members;
   }
 
-  /** Returns the own name of a table that is a partition, or null for other relations. */
-  public @Nullable String findPartitionName(long oid) {
-    if (treeRootNames.isEmpty() || !tablesByOid.containsKey(oid)) {
+  /**
+   * Returns the {@code TableAccess} name for the own rows of a member of a tree, or null for a
+   * partitioned table and for a relation outside a tree.
+   */
+  public @Nullable String findMemberName(long oid) {
+    Table table = treeRootNames.isEmpty() || !isTreeMember(oid) ? null : findTable(oid);
+    if (table == null) {
       return null;
     }
-    CatalogRows.Relation table = relations.get(oid).relation();
-    return !table.parentOids().isEmpty()
-            && relations.get(table.parentOids().get(0).longValue()).relation().kind().equals("p")
-        ? table.name().toString()
-        : null;
+    String name = table.name().toString();
+    return name.equals(table.rootName()) ? name + ROOT_MEMBER_SUFFIX : name;
+  }
+
+  /** Counts the members of a tree for which {@link #findMemberName} has a result. */
+  public long countMembers(String rootName) {
+    return treeRootNames.entrySet().stream()
+        .filter(member -> member.getValue().equals(rootName) && findTable(member.getKey()) != null)
+        .count();
+  }
+
+  private boolean isLeafPartition(long oid) {
+    List<Long> parentOids = relations.get(oid).relation().parentOids();
+    return tablesByOid.containsKey(oid)
+        && !parentOids.isEmpty()
+        && relations.get(parentOids.get(0).longValue()).relation().kind().equals("p");
   }
 
   /**
@@ -191,7 +208,7 @@ public final class Catalog {
   }
 
   /**
-   * Returns the root names of the tables whose older writesets are invalid under {@code newer}:
+   * Returns the access names of the tables whose older writesets are invalid under {@code newer}:
    * their names or conflict keys differ, or their rows can hold a name that no longer exists.
    * Renaming a schema, an index or an enum label does that without a table lock.
    */
@@ -202,12 +219,28 @@ public final class Catalog {
     for (long oid : oids) {
       Table table = tablesByOid.get(oid);
       Table successor = newer.findTable(oid);
-      if (successor != null && !successor.acceptsWritesetsOf(table)) {
+      if (successor == null || successor.acceptsWritesetsOf(table)) {
+        continue;
+      }
+      String memberName = findMemberName(oid);
+      if (memberName != null
+          && memberName.equals(newer.findMemberName(oid))
+          && table.rootName().equals(successor.rootName())
+          && !isReferenced(table.rootName())) {
+        names.add(memberName);
+      } else {
         names.add(table.rootName());
         // The writers of a tree are not affected by a table that joins it.
         if (!treeRootNames.containsValue(successor.rootName())) {
           names.add(successor.rootName());
         }
+      }
+    }
+    for (long oid : newer.treeRootNames.keySet()) {
+      // The older writesets of a table that gets its first child lack its member name.
+      Table table = findTable(oid);
+      if (table != null && !isTreeMember(oid)) {
+        names.add(table.rootName());
       }
     }
     if (hasRemovedNames(newer)) {
@@ -236,6 +269,13 @@ public final class Catalog {
     return attributes.stream()
         .anyMatch(
             column -> oldNumbers.getOrDefault(column.name(), column.number()) != column.number());
+  }
+
+  /** A foreign key's check names no member of the tree {@code rootName}. */
+  private boolean isReferenced(String rootName) {
+    return getTables().stream()
+        .flatMap(table -> table.keys().referenceKeys().stream())
+        .anyMatch(key -> key.rootName().equals(rootName));
   }
 
   private boolean hasRemovedNames(Catalog newer) {

@@ -94,6 +94,11 @@ public final class LeasedWritesets {
     return writeset.withTables(accesses);
   }
 
+  /** Returns an access that conflicts with a change of {@code table} that has not locked it. */
+  public static TableAccess createUnlockedCheck(String table, long firstUseVersion) {
+    return createReference(UNLOCKED_PREFIX + table, firstUseVersion);
+  }
+
   /** Lists the tables for which {@code writeset} is a member of a {@link ChangeGroup}. */
   public static TableSet listGroupTables(Writeset writeset) {
     return TableSet.copyOf(

@@ -251,6 +251,11 @@ final class FootprintTracker implements StatementTracker {
       boolean isOrdered = keepsLocks && isNativeReadLock(access, nativeTables);
       accesses.add(
           isAdvisoryLock || isOrdered ? access.withStableSinceVersion(appliedVersion) : access);
+      String rootName = services.getDatabase().getCatalog().getRootName(access.table());
+      if (isOrdered && !rootName.equals(access.table())) {
+        long version = Math.min(useVersions.getVersion(rootName), appliedVersion);
+        accesses.add(LeasedWritesets.createUnlockedCheck(access.table(), version));
+      }
     }
     Writeset checked =
         LeasedWritesets.addDefinitionChecks(
@@ -290,7 +295,7 @@ final class FootprintTracker implements StatementTracker {
   private TableSet listNativeTables() {
     return TableSet.copyOf(knownTables)
         .union(finalLocks.accessed())
-        .union(finalLocks.partitions())
+        .union(finalLocks.members())
         .filter(home.getLeasedTables()::contains);
   }
 

@@ -19,9 +19,11 @@ import io.lazyrep.engine.postgres.home.InPlaceCommitter;
 import io.lazyrep.engine.postgres.home.LeasedWritesets;
 import io.lazyrep.engine.postgres.home.PendingCommit;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
+import io.lazyrep.engine.postgres.pool.RelationLock;
 import io.lazyrep.replica.engine.HomeContext;
 import io.lazyrep.sql.StatementKind;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -71,6 +73,9 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
   /** The tables whose holders have rolled back during the current run, ahead of their apply. */
   private TableSet closedTables = TableSet.NONE;
 
+  /** The locks that those holders had. */
+  private final List<RelationLock> closedLocks = new ArrayList<>(0);
+
   /** Whether {@link #withholdResult} has read the locks after the current run. */
   private boolean hasVerifiedLocks;
 
@@ -113,7 +118,7 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
   LeasedLocks createSuccessor(PostgresTransaction successor) {
     close();
     LeasedLocks next = new LeasedLocks(successor, services, start, home);
-    next.closedTables = closedTables;
+    next.addClosedTables(closedTables, closedLocks);
     return next;
   }
 
@@ -231,7 +236,7 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
         rolledBack -> {
           Objects.requireNonNull(runUndo).run();
           undoStartNanos = OptionalLong.empty();
-          closedTables = TableSet.NONE;
+          clearClosedTables();
           transaction.completeUndoneRun();
         });
   }
@@ -272,8 +277,14 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
         && !transaction.getRun().finishes();
   }
 
-  void addClosedTables(TableSet tables) {
+  void addClosedTables(TableSet tables, List<RelationLock> locks) {
     closedTables = closedTables.union(tables);
+    closedLocks.addAll(locks);
+  }
+
+  private void clearClosedTables() {
+    closedTables = TableSet.NONE;
+    closedLocks.clear();
   }
 
   private TableSet getRunTables() {
@@ -298,7 +309,7 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
       return true;
     }
     hasVerifiedLocks = true;
-    closedTables = TableSet.NONE;
+    clearClosedTables();
     RunSavepoint savepoint = transaction.getExecutor().getSavepoint();
     if (savepoint == null || !savepoint.isDefined()) {
       return false;
@@ -324,7 +335,7 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
         services.getPool().readRelationLocks(transaction.getBackend()),
         locks -> {
           Catalog catalog = services.getDatabase().getCatalog();
-          if (HeldLocks.of(locks, catalog).modified().overlaps(closedTables)) {
+          if (HeldLocks.of(locks, catalog).usesAnyOf(closedLocks, catalog, false)) {
             undoRun();
           } else {
             hasVerifiedLocks = true;
@@ -377,7 +388,7 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
   }
 
   private void verifyLocks(HeldLocks locks, Runnable recheck) {
-    if (locks.accessed().overlaps(closedTables)) {
+    if (locks.usesAnyOf(closedLocks, services.getDatabase().getCatalog(), true)) {
       undoRun();
     } else if (!home.getLeasedTables().containsAll(locks.modified())) {
       transaction.refuseLease();
@@ -411,7 +422,10 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
         ? TableSet.NONE
         : closure
             .listProtectedTables(Definitions.isConfined(writeset.tables()))
-            .filter(home.getLeasedTables()::contains);
+            .filter(
+                name ->
+                    home.getLeasedTables()
+                        .contains(services.getDatabase().getCatalog().getRootName(name)));
   }
 
   private TableSet findLockedTables(Writeset writeset) {

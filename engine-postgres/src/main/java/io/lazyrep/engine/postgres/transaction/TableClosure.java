@@ -97,7 +97,7 @@ final class TableClosure {
     List<CompletableFuture<?>> checks = new ArrayList<>();
     for (LeasedLocks other : listOthers()) {
       if (other.mayRunOn(tables)) {
-        other.addClosedTables(tables);
+        other.addClosedTables(tables, ownLocks);
       } else if (other.mayHaveLockingCursor()) {
         checks.add(abortIfRowLocker(other.getTransaction()));
       }
