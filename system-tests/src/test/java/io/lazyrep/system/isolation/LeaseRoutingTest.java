@@ -159,21 +159,39 @@ class LeaseRoutingTest {
 
   @Test
   void theRollbackOfAWriterElsewhereReportsADrain() throws SQLException {
-    Sql.execute(first, LOCK_STOCK);
-    String home = Sql.queryValue(first, "SHOW lazyrep.last_replica");
-    cluster.execute("CREATE TABLE shows (id int PRIMARY KEY)");
-    Sql.execute(
-        second,
-        "SET lazyrep.replica = '" + (home.equals("replica-1") ? "replica-2" : "replica-1") + "'");
-    cluster.waitUntil(
-        "no earlier lease includes the table",
-        () -> Sql.startStatement(second, "INSERT INTO shows VALUES (2)").join().isEmpty());
-    executeEach(second, "BEGIN", "INSERT INTO shows VALUES (1)");
+    beginAwayFromHome(second);
+    Sql.execute(second, "INSERT INTO stock VALUES (3) RETURNING now()");
 
-    executeEach(first, "BEGIN ISOLATION LEVEL READ COMMITTED", "INSERT INTO shows VALUES (1)");
+    executeEach(first, "BEGIN ISOLATION LEVEL READ COMMITTED", "INSERT INTO stock VALUES (3)");
 
     Sql.assertFails(second, "ROLLBACK", "40001");
-    executeEach(first, "COMMIT", "DROP TABLE shows");
+    Sql.execute(first, "COMMIT");
+  }
+
+  /** The locker writes nothing, so certification finds no conflict. */
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "COMMIT", "ROLLBACK"})
+  void aWriterElsewhereLearnsOfALeaseThatItsDispatcherHasMissed(String message)
+      throws SQLException {
+    beginAwayFromHome(second);
+    Sql.execute(second, SELL);
+    cluster.pause("dispatcher-2");
+    try {
+      executeEach(first, "BEGIN", "LOCK TABLE stock", "ROLLBACK");
+      cluster.waitForReleaseOfTables();
+    } finally {
+      cluster.resume("dispatcher-2");
+    }
+
+    Sql.assertFails(second, message, "40001");
+    assertThat(Sql.queryValue(first, READ_STOCK)).isEqualTo("0");
+  }
+
+  private void beginAwayFromHome(Connection connection) throws SQLException {
+    cluster.waitForReleaseOfTables();
+    boolean isFirstHome = cluster.getStatus().lease().homeId().equals("replica-1");
+    executeEach(
+        connection, "BEGIN", "SET LOCAL lazyrep.replica = 'replica-" + (isFirstHome ? 2 : 1) + "'");
   }
 
   /**

@@ -20,7 +20,7 @@ class LeaseStatusTest {
         Connection holder = cluster.connect()) {
       assertThat(cluster.getStatus().toJson().get("home").isNull()).isTrue();
       Sql.execute(holder, "CREATE TABLE seats (id int PRIMARY KEY, fan text)");
-      cluster.waitUntil("no table is leased", () -> cluster.getStatus().lease().tables().isEmpty());
+      cluster.waitForReleaseOfTables();
       holder.setAutoCommit(false);
       try (PreparedStatement lock =
           holder.prepareStatement(

@@ -81,7 +81,7 @@ class SequenceLeaseTest {
         cluster.holdApply(lagging == first ? "replica-1" : "replica-2", "public.lag_marker")) {
       execute(other, "INSERT INTO lag_marker VALUES (1)");
       execute(other, "TRUNCATE items");
-      cluster.waitUntil("no table is leased", () -> cluster.getStatus().lease().tables().isEmpty());
+      cluster.waitForReleaseOfTables();
       insertion = startStatement(lagging, insertSql);
       assertThat(insertion).failsWithin(Duration.ofSeconds(1));
     }

@@ -417,6 +417,11 @@ public final class TestCluster implements AutoCloseable {
         .join();
   }
 
+  /** A lease outlasts its transactions, and sends the writers of its tables to the home. */
+  public void waitForReleaseOfTables() {
+    waitUntil("no table is leased", () -> getStatus().lease().tables().isEmpty());
+  }
+
   /** Fails with the status and the logs if {@code condition} stays false. */
   public void waitUntil(String description, BooleanSupplier condition) {
     if (!Polling.waitUntil(TIMEOUT, condition)) {
