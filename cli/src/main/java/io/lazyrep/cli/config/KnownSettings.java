@@ -37,7 +37,11 @@ public final class KnownSettings {
 
   /** The files of earlier releases can contain these keys, which have no effect. */
   private static final Set<String> RETIRED_KEYS =
-      Set.of("dispatcher.deadlock_timeout_ms", "dispatcher.fence_idle_timeout_ms");
+      Set.of(
+          "dispatcher.deadlock_timeout_ms",
+          "dispatcher.fence_idle_timeout_ms",
+          "dispatcher.key_routing",
+          "postgres.slow_ddl_ms");
 
   private KnownSettings() {}
 

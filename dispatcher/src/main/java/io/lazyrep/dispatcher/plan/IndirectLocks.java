@@ -14,7 +14,6 @@ import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the row locks and tables that the text of a batch does not show, as in a routine. */
@@ -26,7 +25,7 @@ final class IndirectLocks {
   private @Nullable IdentityHashMap<ParsedStatement, Statement> probes;
 
   /** The predicted tables of those statements of the last batch that have a prediction. */
-  private final Map<ParsedStatement, TableSet> footprints = new IdentityHashMap<>(0);
+  private final IdentityHashMap<ParsedStatement, TableSet> footprints = new IdentityHashMap<>(0);
 
   private boolean hasAnalyzedLock;
   private boolean hasProbedLock;
