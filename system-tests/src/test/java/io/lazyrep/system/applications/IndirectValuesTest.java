@@ -112,11 +112,14 @@ class IndirectValuesTest {
       sessions.run("COMMIT", totals);
       sessions.run("BEGIN", "SAVEPOINT s", "INSERT INTO invoices VALUES (4)", "ROLLBACK TO s");
       sessions.run("INSERT INTO invoices VALUES (5)", "COMMIT", totals);
+      sessions.run("BEGIN", "SET CONSTRAINTS early DEFERRED", "INSERT INTO invoices VALUES (6)");
+      sessions.run("COMMIT", totals);
     }
     try (WireSession session = openClusterSession()) {
-      run(session, "BEGIN; SET CONSTRAINTS early DEFERRED; INSERT INTO invoices VALUES (6)");
+      run(session, "BEGIN; DO 'BEGIN SET CONSTRAINTS early DEFERRED; END'");
+      run(session, "INSERT INTO invoices VALUES (7)");
       assertRefused(run(session, "COMMIT"));
-      assertThat(run(session, "SELECT count(*) FROM invoices")).contains("D 4");
+      assertThat(run(session, "SELECT count(*) FROM invoices")).contains("D 5");
     }
   }
 

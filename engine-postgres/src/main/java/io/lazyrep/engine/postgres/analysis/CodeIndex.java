@@ -36,8 +36,7 @@ public final class CodeIndex {
    * @param hasForeignAddress whether it has a {@code tid} that is a literal, computed or stored
    * @param executesData whether data can supply a condition of its or a trigger's dynamic SQL
    * @param mayWrite whether it or the code that it names has DML or dynamic SQL
-   * @param setsNamedConstraints whether it can run {@code SET CONSTRAINTS} with a name
-   * @param setsImmediateMode whether it can run {@code SET CONSTRAINTS ... IMMEDIATE}
+   * @param constraintCommands those that its routines or any trigger can run
    * @param hasConstraintTrigger whether the schema has such a trigger, or it can create one
    * @param takesLocks whether it or the code that it names has a locking clause or {@code LOCK
    *     TABLE}, or whether a trigger can run {@code NOWAIT} or {@code SKIP LOCKED}
@@ -50,8 +49,7 @@ public final class CodeIndex {
       boolean hasForeignAddress,
       boolean executesData,
       boolean mayWrite,
-      boolean setsNamedConstraints,
-      boolean setsImmediateMode,
+      Set<ConstraintCommand> constraintCommands,
       boolean hasConstraintTrigger,
       boolean takesLocks,
       boolean showsAllSettings,
@@ -274,6 +272,16 @@ public final class CodeIndex {
     if (profile.kind() != StatementKind.SET && profile.kind() != StatementKind.SHOW) {
       search.settingNames.addAll(implicitCode.settingNames);
     }
+    Set<ConstraintCommand> constraintCommands = new HashSet<>(implicitCode.constraintCommands);
+    if (profile.kind() != StatementKind.SET) {
+      constraintCommands.addAll(search.constraintCommands);
+    }
+    // Another string can supply the mode of an incomplete command.
+    if (search.traits.contains(CodeWords.Trait.NAMES_IMMEDIATE_MODE)
+        && profile.kind() != StatementKind.SET
+        && constraintCommands.contains(new ConstraintCommand(ConstraintCommand.UNKNOWN, true))) {
+      constraintCommands.add(new ConstraintCommand(ConstraintCommand.UNKNOWN, false));
+    }
     return new Reach(
         Set.copyOf(sequenceOids),
         Set.copyOf(search.settingNames),
@@ -281,8 +289,7 @@ public final class CodeIndex {
         hasForeignAddress,
         search.traits.contains(CodeWords.Trait.EXECUTES_DATA),
         mayWrite,
-        search.traits.contains(CodeWords.Trait.SETS_NAMED_CONSTRAINTS),
-        search.traits.contains(CodeWords.Trait.NAMES_IMMEDIATE_MODE),
+        Set.copyOf(constraintCommands),
         search.traits.contains(CodeWords.Trait.DEFINES_CONSTRAINT_TRIGGER),
         takesLocks,
         showsAllSettings,
@@ -302,6 +309,7 @@ public final class CodeIndex {
     final Set<CodeWords.Trait> traits = EnumSet.noneOf(CodeWords.Trait.class);
     final Deque<String> pendingNames = new ArrayDeque<>();
     final Set<String> settingNames = new HashSet<>();
+    final Set<ConstraintCommand> constraintCommands = new HashSet<>(0);
     boolean readsAddress;
 
     private final Set<String> visitedNames = new HashSet<>();
@@ -311,6 +319,7 @@ public final class CodeIndex {
     void addCode(CodeWords code, boolean isIndirect) {
       traits.addAll(code.getTraits());
       settingNames.addAll(code.getSettingNames());
+      constraintCommands.addAll(code.getConstraintCommands());
       readsAddress |= isIndirect && code.getNames().contains("ctid");
       pendingNames.addAll(code.getNames());
       if (code.hasStrings()) {

@@ -38,7 +38,6 @@ final class CodeWords {
     COMPARES_ADDRESS,
     /** It has a {@code ctid} in any other position, which can supply the value of a comparison. */
     SELECTS_ADDRESS,
-    SETS_NAMED_CONSTRAINTS,
     NAMES_IMMEDIATE_MODE,
     DEFINES_CONSTRAINT_TRIGGER,
     CATCHES_LOCK_TIMEOUT,
@@ -76,6 +75,7 @@ final class CodeWords {
 
   private final Set<String> names = new HashSet<>();
   private final Set<String> settingNames = new HashSet<>(0);
+  private final Set<ConstraintCommand> constraintCommands = new HashSet<>(0);
   private final Set<Trait> traits = EnumSet.noneOf(Trait.class);
   private final List<String> strings = new ArrayList<>();
   private final int depth;
@@ -114,6 +114,10 @@ final class CodeWords {
   /** The parameters that it reads with {@code current_setting}. */
   Set<String> getSettingNames() {
     return settingNames;
+  }
+
+  Set<ConstraintCommand> getConstraintCommands() {
+    return constraintCommands;
   }
 
   Set<Trait> getTraits() {
@@ -213,8 +217,11 @@ final class CodeWords {
         case "create", "alter" -> traits.add(Trait.HAS_UNINDEXED_CODE);
         case "nowait" -> traits.add(Trait.OBSERVES_LOCKS);
         case "locked" -> addTrait(Trait.OBSERVES_LOCKS, previous.equals("skip"));
-        case "constraints" ->
-            addTrait(Trait.SETS_NAMED_CONSTRAINTS, previous.equals("set") && !next.equals("all"));
+        case "constraints" -> {
+          if (previous.equals("set")) {
+            constraintCommands.addAll(ConstraintCommand.parse(tokens, index));
+          }
+        }
         case "immediate" -> traits.add(Trait.NAMES_IMMEDIATE_MODE);
         case "constraint" -> addTrait(Trait.DEFINES_CONSTRAINT_TRIGGER, next.equals("trigger"));
         default -> {}

@@ -92,7 +92,8 @@ final class DynamicTexts {
               || (isInTargetList && (previous.isSymbol(",") || tokens.get(index).isSymbol(",")));
       if (!tokens.get(index).isIdentifier() || !tokens.get(index).value().equals(name)) {
         continue;
-      } else if (isInTargetList) {
+      }
+      if (isInTargetList) {
         return false;
       } else if (STATEMENT_STARTS.contains(previous.value())) {
         int valueIndex = findAssignedValue(index);

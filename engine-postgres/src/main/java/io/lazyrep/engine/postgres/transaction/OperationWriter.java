@@ -503,6 +503,7 @@ public final class OperationWriter {
         captureMode.afterResetAll(createHiddenHandler(index));
       }
     } else if (profile.kind() == StatementKind.ROLLBACK_TO) {
+      effects.getReachableCode().getConstraintModes().onRollbackToSavepoint();
       if (effects.hasSessionEffects()) {
         effects.getSettingTracker().discardDeferredRecords();
       }

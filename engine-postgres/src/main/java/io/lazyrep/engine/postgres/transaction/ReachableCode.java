@@ -30,6 +30,7 @@ final class ReachableCode {
 
   private final BackendConnection connection;
   private final DynamicAddressCheck addressCheck;
+  private final ConstraintModes constraintModes = new ConstraintModes();
 
   /** The sequences that the transaction's own views and routines, which no index has, can read. */
   private final Set<Long> definedSequenceOids = new HashSet<>(0);
@@ -39,8 +40,6 @@ final class ReachableCode {
 
   private boolean mayHaveWritten;
   private boolean hasConstraintTrigger;
-  private boolean setsNamedConstraints;
-  private boolean setsImmediateMode;
   private boolean mayHaveDeferredTriggers;
 
   /** Whether each draw updates the storage of its sequence, which takes a round trip. */
@@ -71,8 +70,7 @@ final class ReachableCode {
   void beforeStatement(
       StatementProfile profile, Operation operation, CodeIndex.Reach reach, ReplyHandler handler) {
     hasConstraintTrigger |= reach.hasConstraintTrigger();
-    setsNamedConstraints |= reach.setsNamedConstraints();
-    setsImmediateMode |= reach.setsImmediateMode();
+    constraintModes.addStatement(profile, reach);
     if (!profile.canRunCode() || profile.kind() == StatementKind.MAINTENANCE) {
       return;
     }
@@ -113,6 +111,10 @@ final class ReachableCode {
     }
   }
 
+  ConstraintModes getConstraintModes() {
+    return constraintModes;
+  }
+
   /** Whether a client's trigger can run at the commit. */
   boolean mayHaveDeferredTriggers() {
     return mayHaveDeferredTriggers;
@@ -129,15 +131,9 @@ final class ReachableCode {
       connection.enqueue(
           "SELECT pg_catalog.lazyrep_set_config('lazyrep_internal.commit_query', $1, true) IS NULL",
           (Object) PooledBackend.toBytes(isExplicit ? "COMMIT" : lastQueryText));
-      if (setsNamedConstraints && !setsImmediateMode) {
-        connection.enqueue(
-            "SELECT lazyrep_internal.run_deferred_triggers("
-                + "lazyrep_internal.are_all_initially_deferred())");
-      } else {
-        connection.enqueue(
-            "SELECT lazyrep_internal.run_deferred_triggers($1::pg_catalog.bool)",
-            !setsNamedConstraints);
-      }
+      connection.enqueue(
+          "SELECT lazyrep_internal.run_deferred_triggers($1::pg_catalog.jsonb)",
+          constraintModes.formatJson());
     }
   }
 

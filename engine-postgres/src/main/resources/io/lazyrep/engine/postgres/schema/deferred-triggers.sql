@@ -41,23 +41,49 @@ BEGIN
   END IF;
 END $$;
 
--- The names of the initially deferred constraints, or null if SET CONSTRAINTS cannot select just them.
+-- The setting constraint_modes has the result of ConstraintModes.java:
+--   known                                  whether the client has deferred each name, since its last command for all
+--   possibly_deferred, possibly_immediate  the names in commands that can have run, with * for any name
+CREATE OR REPLACE FUNCTION lazyrep_internal.get_constraint_modes() RETURNS jsonb LANGUAGE sql STABLE
+RETURN coalesce(nullif(current_setting('lazyrep_internal.constraint_modes', true), ''), '{}')::jsonb;
+
+-- The mode of a constraint at the start of the round, unless one of the possible commands has changed it.
+CREATE OR REPLACE FUNCTION lazyrep_internal.is_deferred(target pg_constraint, modes jsonb) RETURNS boolean
+LANGUAGE sql STABLE
+RETURN (target).condeferrable AND coalesce((modes -> 'known' -> (target).conname::text)::boolean,
+  (target).condeferred OR current_setting('lazyrep_internal.has_probe') = 'on');
+
+-- The names of the deferred constraints, or null if SET CONSTRAINTS cannot select just them.
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_deferred_constraints() RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  modes jsonb := lazyrep_internal.get_constraint_modes();
 BEGIN
+  IF current_setting('lazyrep_internal.has_probe') = 'on' AND NOT modes @? '$.known.* ? (@ == false)' THEN
+    RETURN 'ALL';
+  END IF;
   RETURN (
     SELECT CASE WHEN bool_and(is_unambiguous) THEN string_agg(name, ',') END
     FROM (
-      SELECT format('%s.%I', connamespace::regnamespace, conname) AS name,
-        bool_and(condeferred) AS is_unambiguous
-      FROM pg_constraint WHERE NOT pg_is_other_temp_schema(connamespace)
-      GROUP BY connamespace, conname HAVING bool_or(condeferred)) AS constraints);
+      SELECT format('%s.%I', connamespace::regnamespace, conname) AS name, bool_and(is_deferred) AS is_unambiguous
+      FROM pg_constraint c, lazyrep_internal.is_deferred(c, modes) WHERE NOT pg_is_other_temp_schema(connamespace)
+      GROUP BY connamespace, conname HAVING bool_or(is_deferred)) AS constraints);
 END $$;
 
--- If this holds, SET CONSTRAINTS ... DEFERRED changes no mode, whatever it names.
-CREATE OR REPLACE FUNCTION lazyrep_internal.are_all_initially_deferred() RETURNS boolean LANGUAGE sql STABLE
-RETURN NOT EXISTS (SELECT FROM pg_constraint
-  WHERE condeferrable AND NOT condeferred AND conrelid <> 'lazyrep_internal.trigger_markers'::regclass);
+-- Whether is_deferred is certain. The known names lack their schemas.
+CREATE OR REPLACE FUNCTION lazyrep_internal.are_modes_certain() RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  modes jsonb := lazyrep_internal.get_constraint_modes();
+BEGIN
+  RETURN modes = '{"known": {}, "possibly_deferred": [], "possibly_immediate": []}' OR NOT EXISTS (
+    SELECT FROM pg_constraint c
+    WHERE condeferrable AND conrelid <> 'lazyrep_internal.trigger_markers'::regclass AND (
+      modes -> CASE WHEN lazyrep_internal.is_deferred(c, modes) THEN 'possibly_immediate' ELSE 'possibly_deferred' END
+        ?| ARRAY[conname::text, '*']
+      OR (modes -> 'known' ? conname::text AND EXISTS (
+        SELECT FROM pg_constraint other WHERE other.conname = c.conname AND other.connamespace <> c.connamespace))));
+END $$;
 
 -- round_start is the write count at the start of a round, until the marker has served that round.
 CREATE OR REPLACE FUNCTION lazyrep_internal.on_marker() RETURNS trigger
@@ -71,8 +97,7 @@ BEGIN
   IF NEW.is_probe OR round_start = '' OR round_start IS DISTINCT FROM lazyrep_internal.count_triggering_writes() THEN
     RETURN NULL;
   END IF;
-  names := CASE WHEN current_setting('lazyrep_internal.has_probe') = 'on' THEN 'ALL'
-    ELSE lazyrep_internal.list_deferred_constraints() END;
+  names := lazyrep_internal.list_deferred_constraints();
   IF names IS NOT NULL THEN
     EXECUTE format('SET CONSTRAINTS %s DEFERRED', names);
     PERFORM lazyrep_set_config('lazyrep_internal.round_start', '', true), lazyrep_internal.queue_marker();
@@ -92,18 +117,20 @@ BEGIN
 END $$;
 
 -- Runs rounds until one writes nothing. The triggers need the client's role and search_path.
--- can_restore is false if SET CONSTRAINTS may have changed the mode of a named constraint, which no function tells.
-CREATE OR REPLACE FUNCTION lazyrep_internal.run_deferred_triggers(can_restore boolean) RETURNS void
+CREATE OR REPLACE FUNCTION lazyrep_internal.run_deferred_triggers(constraint_modes jsonb) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
   write_count pg_catalog.int8;
   round_start pg_catalog.text;
+  can_restore pg_catalog.bool;
   ignored pg_catalog.text;
 BEGIN
+  ignored := pg_catalog.lazyrep_set_config('lazyrep_internal.constraint_modes', constraint_modes::pg_catalog.text, true);
   WHILE NOT pg_catalog.current_setting('transaction_read_only')::boolean
     AND pg_catalog.lazyrep_pg_current_xact_id_if_assigned() IS NOT NULL
   LOOP
     PERFORM lazyrep_internal.insert_marker(true);
+    can_restore := lazyrep_internal.are_modes_certain();
     write_count := lazyrep_internal.count_row_writes();
     round_start := lazyrep_internal.count_triggering_writes();
     ignored := pg_catalog.lazyrep_set_config('lazyrep_internal.round_start', round_start, true);
@@ -113,7 +140,7 @@ BEGIN
     THEN
       PERFORM lazyrep_internal.refuse(
         'a deferred trigger writes a table with a deferrable trigger, whose mode cannot be restored',
-        'Use SET CONSTRAINTS only with ALL, and give deferred constraints names that are unique in their schema.');
+        'Name constraints in SET CONSTRAINTS only outside routines and before no ROLLBACK TO, and make their names unique.');
     END IF;
     ignored := pg_catalog.lazyrep_set_config('lazyrep_internal.round_start', '', true);
     EXIT WHEN write_count OPERATOR(pg_catalog.=) lazyrep_internal.count_row_writes();
