@@ -22,8 +22,9 @@ After 72 million ids they exceed 2^31, as on any old server.
 
 The server remembers some facts of the current transaction by the old id:
 
-- `COPY FREEZE` needs a table that is new. The origin therefore truncates the empty table once. A table from `CREATE TABLE AS` with
-  rows, or a partition that a foreign key references, loses that ability.
+- `COPY FREEZE` needs a table that is new. The origin therefore truncates it once, with its triggers hidden, and then points its
+  catalog rows back at the former files, which only a commit would delete. At first it truncated only an empty table without a referencing
+  foreign key, so two cases got `55000`. A rewrite would copy the rows of every `CREATE TABLE AS`, and was not built.
 - A value that is added to an existing enum must stay unusable, because the origin always rolls back and an index could keep it.
   So only the replicas renumber it.
 - Wrong guess: that a trial needs no renumbering at all. On PostgreSQL 18 it got `55P04` for a value added to a new enum.
