@@ -152,6 +152,8 @@ class LargeTransactionTest {
       Sql.execute(large, "COMMIT");
       Sql.execute(small, "COMMIT");
       Sql.execute(large, "BEGIN; INSERT INTO t SELECT n, n FROM generate_series(1000, 1400) n");
+      // The scan prevents a replay, which would wait for the held replica.
+      Sql.execute(large, "SELECT count(*) FROM t");
       try (AutoCloseable ignored = cluster.holdApply("replica-1", "public.t")) {
         Sql.execute(small, "INSERT INTO t VALUES (0, 1399)");
         Sql.assertFails(large, "COMMIT", "40001");
