@@ -57,8 +57,7 @@ have converted or truncated. A successful transaction without client code skips 
 which `UPDATE` has found deleted, and nothing can observe that value.
 
 `nextval`, a read of `last_value`, `ALTER` and `TRUNCATE` report first too. I had missed the last two, and a lone client got `40001`:
-new storage makes the count of reads useless as a proof. That error remains for a routine that skips a row and then runs
-`TRUNCATE ... RESTART IDENTITY`.
+new storage makes the count of reads useless as a proof.
 
 ## A gap without concurrency
 

@@ -82,7 +82,9 @@ def test_exception_handler_stores_unique_ids(shared_cluster):
     assert_unique_ids(connection, "archived_orders", expected_count=2)
 
 
-@pytest.mark.parametrize("restart_sql", ["TRUNCATE orders RESTART IDENTITY", "ALTER TABLE orders ALTER id RESTART"])
+@pytest.mark.parametrize("restart_sql", [
+    "TRUNCATE orders RESTART IDENTITY", "ALTER TABLE orders ALTER id RESTART",
+    "DO 'BEGIN TRUNCATE orders RESTART IDENTITY; END'"])
 def test_restart_after_a_draw_succeeds(shared_cluster, restart_sql):
     connection = shared_cluster.connect()
     execute_all(connection, CREATE_TABLES_SQL, CREATE_TRIGGER_SQL)

@@ -80,7 +80,7 @@ class SchemaUpgradeTest {
 
       List<String> objects = installAndListObjects(postgres);
       assertThat(listTriggerFunctions(postgres, connection))
-          .containsExactly("lease_identity_values", "lease_identity_values");
+          .containsExactlyInAnyOrder("lease_identity_values", "lease_identity_values on TRUNCATE");
       assertThat(objects)
           .filteredOn(object -> object.contains("identit") || object.contains("refresh_storage"))
           .isSubsetOf(expectedObjects);
@@ -91,7 +91,8 @@ class SchemaUpgradeTest {
       TestPostgres postgres, BackendConnection connection) {
     String sql =
         """
-        SELECT proname FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+        SELECT proname || CASE WHEN tgtype & 32 <> 0 THEN ' on TRUNCATE' ELSE '' END
+        FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
         WHERE tgrelid = 'public.orders'::regclass AND tgname ~ 'identity'
         """;
     return postgres.await(() -> connection.query(sql)).rows().stream()

@@ -38,7 +38,6 @@ final class ReachableCode {
   /** The last statement, or an empty string unless a Query message has contained it. */
   private String lastQueryText = "";
 
-  private boolean mayHaveWritten;
   private boolean hasConstraintTrigger;
   private boolean mayHaveDeferredTriggers;
 
@@ -85,11 +84,6 @@ final class ReachableCode {
       addressCheck.addDefinition(reach);
     }
     addressCheck.addStatement(reach, () -> bindsAddress(operation));
-    if (mayHaveWritten && profile.kind() == StatementKind.TRUNCATE) {
-      connection.writeInternalStatement(
-          "SELECT lazyrep_internal.report_before_new_storage()", handler);
-    }
-    mayHaveWritten |= reach.mayWrite();
     // The marker would give a transaction that only reads an id.
     if (hasConstraintTrigger && reach.mayWrite()) {
       mayHaveDeferredTriggers = true;

@@ -42,7 +42,9 @@ DECLARE
   sequence regclass;
   context text;
 BEGIN
-  IF plan NOT IN ('identity', 'identities') THEN
+  IF TG_OP = 'TRUNCATE' THEN
+    PERFORM lazyrep_internal.report_before_new_storage();
+  ELSIF plan NOT IN ('identity', 'identities') THEN
     IF TG_LEVEL = 'STATEMENT' THEN
       PERFORM lazyrep_internal.report_temporary_draw(), lazyrep_nextval('lazyrep_internal.draw_tickets');
     ELSIF lazyrep_lastval() <> lazyrep_currval('lazyrep_internal.draw_tickets') THEN
@@ -84,7 +86,7 @@ BEGIN
   WHERE tgrelid = table_id AND tgname IN ('!lazyrep_identity_statement', '!lazyrep_identity_row') AND EXISTS (
     SELECT FROM lazyrep_internal.list_identity_columns(table_id)
     JOIN pg_attribute ON attrelid = table_id AND attname = column_name WHERE attnum <> ALL (tgattr));
-  PERFORM lazyrep_internal.install_trigger(table_id, '!lazyrep_identity_statement', firing_clause,
+  PERFORM lazyrep_internal.install_trigger(table_id, '!lazyrep_identity_statement', firing_clause || ' OR TRUNCATE',
     'STATEMENT', 'lazyrep_internal.lease_identity_values');
   IF has_rows THEN
     PERFORM lazyrep_internal.install_trigger(table_id, '!lazyrep_identity_row', firing_clause,

@@ -70,8 +70,7 @@ BEGIN
 END $$;
 
 -- Must precede a command that can replace the storage of a sequence, after which no report can be verified.
-CREATE OR REPLACE FUNCTION lazyrep_internal.report_before_new_storage() RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION lazyrep_internal.report_before_new_storage() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   IF current_setting('lazyrep_internal.native_leases', true) <> '' THEN
     PERFORM lazyrep_internal.report_native_draws();
@@ -243,5 +242,5 @@ END $$;
 REVOKE ALL ON FUNCTION
   lazyrep_internal.report_native_value, lazyrep_internal.report_native_draws, lazyrep_internal.fill_native_cache,
   lazyrep_internal.renew_native_lease, lazyrep_internal.begin_native_draws, lazyrep_internal.confirm_native_draws,
-  lazyrep_internal.resume_native_lease, lazyrep_internal.end_native_lease
+  lazyrep_internal.resume_native_lease, lazyrep_internal.end_native_lease, lazyrep_internal.report_before_new_storage
 FROM PUBLIC;

@@ -15,6 +15,9 @@ BEGIN
   END LOOP;
   -- The other triggers stay, and identity.sql replaces the body of their function.
   ALTER FUNCTION lazyrep_internal.replace_identity RENAME TO lease_identity_values;
+  -- The statement triggers now fire for TRUNCATE too.
+  UPDATE pg_trigger SET tgtype = tgtype | 32
+  WHERE tgfoid = to_regproc('lazyrep_internal.lease_identity_values') AND tgtype & 1 = 0;
   FOR obsolete IN
     SELECT oid::regprocedure AS signature FROM pg_proc
     WHERE pronamespace = 'lazyrep_internal'::regnamespace AND proname IN (
