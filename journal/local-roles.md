@@ -28,6 +28,8 @@ fault changed it on one server. In another, the operator created it on each serv
 the log is truncated. `verify` must fail for the first and pass for the second, and a restored cluster must accept its login only in the
 first. With an attached server, such a role therefore keeps its login and is not compared, until a renaming logs it.
 
-**Not covered.** A large transaction of formats 1 to 3 that names a local role. A grant that is made directly after the snapshot of the DDL that uses it.
+**Two later fixes.** The applier also creates the missing role of an old large transaction. And the trial repeats the check of privileges,
+because a transaction's snapshot hides a later grant that the server already honors.
 
 **Tests.** `LocalRolesTest`, `test_local_privilege_prevents_restore.py`, `test_restore_keeps_local_login.py` and `test_verify_ignores_old_roles.py`.
+The last two each have an expected failure for the undecidable case.

@@ -83,6 +83,14 @@ def write_postgres_wrapper(bin_directory, shell_commands=""):
     bin_directory.chmod(0o755)
 
 
+def delete_role_records(cluster, replica):
+    """Makes the replica's next start find its roles as formats 1 to 3 have left them."""
+    cluster.wait_for_replica(replica)
+    execute_on_server(cluster, f"replica-{replica}", """SET TRANSACTION READ WRITE;
+        TRUNCATE lazyrep_internal.assigned_role_keys, lazyrep_internal.role_origins, lazyrep_internal.adopts_old_roles;
+        COMMIT""")
+
+
 def verify_changed_role(cluster):
     """Changes the role of CREATE_ROLE on replica-2 only, and asserts that `verify` reports it."""
     cluster.wait_for_replica(2)

@@ -2,8 +2,10 @@ package io.lazyrep.engine.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.core.large.LargeRecord;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.changes.Changes;
+import io.lazyrep.engine.postgres.changes.Chunks;
 import io.lazyrep.engine.postgres.changes.Step;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -83,13 +85,37 @@ class LocalRolesTest {
     applyStatements("DROP OWNED BY exporter; DROP ROLE readers, exporter, \"Audit \"\"Log\"\"\"");
   }
 
+  @Test
+  void replaysAnOldLargeTransactionThatNamesALocalRole() {
+    PAIR.commit("CREATE TABLE sales (id int)");
+    PAIR.first.executeAsSuperuser("CREATE ROLE archiver LOGIN");
+    byte[] chunk =
+        Chunks.encodeChunk(
+            List.of(
+                new Step.Ddl(
+                    "{\"role\": \"lazyrep\"}", "GRANT SELECT ON public.sales TO archiver")));
+    applyChanges(
+        false, new LargeRecord.Part(1, 0, LargeRecord.End.TRANSACTION, false, chunk).encode());
+    applyChanges(true, new LargeRecord.Commit(1, new Changes(List.of()).encode()).encode());
+
+    assertThat(
+            PAIR.second.queryRows(
+                "SELECT has_table_privilege('archiver', 'sales', 'SELECT'), rolcanlogin"
+                    + " FROM pg_roles WHERE rolname = 'archiver'"))
+        .containsExactly("t|f");
+    applyStatements("DROP OWNED BY archiver; DROP ROLE archiver");
+  }
+
   private static void applyStatements(String script) {
     applySteps(new Step.AgentStatement(script));
   }
 
   private static void applySteps(Step... steps) {
-    Writeset writeset =
-        new Writeset(0, true, List.of(), List.of(), new Changes(List.of(steps)).encode());
+    applyChanges(true, new Changes(List.of(steps)).encode());
+  }
+
+  private static void applyChanges(boolean changesSchema, byte[] changes) {
+    Writeset writeset = new Writeset(0, changesSchema, List.of(), List.of(), changes);
     PAIR.apply(PAIR.first, List.of(writeset));
     PAIR.apply(PAIR.second, List.of(writeset));
   }

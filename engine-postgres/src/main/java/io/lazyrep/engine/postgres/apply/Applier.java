@@ -238,16 +238,13 @@ public final class Applier {
       if (LargeRecord.decode(batch.get(index).changes()) instanceof LargeRecord.Commit commit) {
         CommittedWriteset writeset = batch.get(index);
         List<CommittedWriteset> rest = batch.subList(index + 1, batch.size());
+        Supplier<CompletableFuture<Void>> largeCommit =
+            () ->
+                new PendingIndexRecovery(connection, pendingIndexes)
+                    .runWork(
+                        () -> lockTable.runWork(connection, () -> commitLarge(commit, writeset)));
         return applyBatch(batch.subList(0, index))
-            .thenCompose(
-                applied ->
-                    submitJob(
-                        () ->
-                            new PendingIndexRecovery(connection, pendingIndexes)
-                                .runWork(
-                                    () ->
-                                        lockTable.runWork(
-                                            connection, () -> commitLarge(commit, writeset)))))
+            .thenCompose(applied -> submitJob(() -> runWithMissingRoles(writeset, largeCommit)))
             .thenCompose(committed -> apply(rest));
       }
     }
@@ -271,20 +268,11 @@ public final class Applier {
 
   /** The locks of writesets that have committed separately need not fit the lock table together. */
   private CompletableFuture<Void> applyWithinLockTable(List<CommittedWriteset> batch) {
-    return applyBesidePendingIndexes(batch, batch.get(batch.size() - 1).getPosition())
+    LogPosition target = batch.get(batch.size() - 1).getPosition();
+    return runWithMissingRoles(batch.get(0), () -> applyBesidePendingIndexes(batch, target))
         .thenRun(() -> recordAppliedBatch(batch))
         .exceptionallyCompose(
             failure -> {
-              String missingRole = LocalRoles.findMissingRole(failure);
-              if (missingRole != null && batch.get(0).changesSchema()) {
-                return rollBack()
-                    .thenCompose(rolledBack -> LocalRoles.createRole(connection, missingRole))
-                    .thenCompose(
-                        isCreated ->
-                            isCreated
-                                ? applyWithinLockTable(batch)
-                                : CompletableFuture.failedFuture(failure));
-              }
               if (batch.size() == 1
                   || !(Futures.unwrap(failure) instanceof PostgresException error)
                   || !error.isLockTableFull()
@@ -298,6 +286,26 @@ public final class Applier {
                       rolledBack ->
                           Futures.forEachInOrder(
                               batch, writeset -> applyWithinLockTable(List.of(writeset))));
+            });
+  }
+
+  /** Repeats {@code work} after creating each local role that an old schema change names. */
+  private CompletableFuture<Void> runWithMissingRoles(
+      CommittedWriteset firstWriteset, Supplier<CompletableFuture<Void>> work) {
+    return work.get()
+        .exceptionallyCompose(
+            failure -> {
+              String missingRole = LocalRoles.findMissingRole(failure);
+              if (missingRole == null || !firstWriteset.changesSchema()) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              return rollBack()
+                  .thenCompose(rolledBack -> LocalRoles.createRole(connection, missingRole))
+                  .thenCompose(
+                      isCreated ->
+                          isCreated
+                              ? runWithMissingRoles(firstWriteset, work)
+                              : CompletableFuture.failedFuture(failure));
             });
   }
 

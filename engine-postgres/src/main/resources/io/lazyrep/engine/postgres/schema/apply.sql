@@ -407,6 +407,9 @@ BEGIN
         settings := settings - 'default_text_search_config';
     END;
     PERFORM lazyrep_internal.create_missing_roles((settings ->> 'lazyrep_internal.local_roles')::name[]);
+    IF is_trial THEN
+        PERFORM lazyrep_internal.check_local_privileges(settings, statement);
+    END IF;
     PERFORM lazyrep_internal.run_ddl_beside_pending_indexes(
         settings || '{"enable_seqscan": "on"}', statement, is_trial, first_id);
     last_id := lazyrep_internal.take_oid();

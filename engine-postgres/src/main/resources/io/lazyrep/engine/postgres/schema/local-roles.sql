@@ -93,15 +93,19 @@ BEGIN
         WHERE source ~* 'u&"' OR lazyrep_internal.list_words(role_name) <@ (SELECT lazyrep_internal.list_words(source)));
 END $$;
 
--- Refuses DDL whose role has a privilege that the log has not granted. Its replay would lack that privilege.
-CREATE OR REPLACE FUNCTION lazyrep_internal.check_local_privileges(role_name name, source text) RETURNS void
+-- Refuses DDL whose role has a privilege that the log has not granted. Its replay would lack that privilege. The
+-- trial repeats the check, because the snapshot of the client's transaction hides later grants.
+CREATE OR REPLACE FUNCTION lazyrep_internal.check_local_privileges(settings jsonb, source text) RETURNS void
 LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    role_name name := (SELECT rolname FROM pg_authid
+        WHERE oid >= 16384 AND rolname = coalesce(nullif(settings ->> 'role', 'none'), settings ->> 'session_authorization'));
 BEGIN
     PERFORM lazyrep_internal.refuse(
         format('a schema change cannot use %s, which was given directly on a server', description),
         'Revoke it there, and grant it through a dispatcher.')
     FROM lazyrep_internal.role_facts LEFT JOIN lazyrep_internal.role_origins USING (kind, role_id, detail)
-    WHERE CASE WHEN kind = 'role' OR NOT coalesce(is_local, true) THEN false
+    WHERE role_name IS NOT NULL AND CASE WHEN kind = 'role' OR NOT coalesce(is_local, true) THEN false
         WHEN kind <> 'SUPERUSER' AND lazyrep_internal.is_own_row(catalog_id, row_id, row_xmin) THEN false
         -- The role of create_missing_roles has this attribute too.
         WHEN kind = 'INHERIT' AND role_id IN (TABLE lazyrep_internal.local_roles) THEN false
@@ -115,8 +119,7 @@ END $$;
 CREATE OR REPLACE FUNCTION lazyrep_internal.add_local_roles(settings jsonb, source text) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    PERFORM lazyrep_internal.check_local_privileges(rolname, source) FROM pg_authid
-    WHERE oid >= 16384 AND rolname = coalesce(nullif(settings ->> 'role', 'none'), settings ->> 'session_authorization');
+    PERFORM lazyrep_internal.check_local_privileges(settings, source);
     RETURN settings || jsonb_strip_nulls(jsonb_build_object('lazyrep_internal.local_roles', (
         SELECT lazyrep_internal.find_local_roles(
             concat_ws(' ', settings ->> 'role', settings ->> 'session_authorization', source),
