@@ -35,7 +35,8 @@ Those columns were ambiguous for a key that is only generated: a model wrote suc
 An update has only a new image. If it has changed an input but not the origin's key, and the other columns are ambiguous, the replay
 computes the key of each candidate in every time zone (`find_row_in_any_time_zone`). The origin's zone is among them, so a single match is the
 right row. That costs one scan for each zone, only where the replay stopped before. Looking up the recomputed key was not built, because that can be
-another row's. If two rows match, the log does not say which one changed, and the replay stops with `21000`.
+another row's. If two rows match, the log does not say which one changed, and the replay stops with `21000`. An upgraded cluster therefore
+[takes a base backup](old-logs.md).
 
 ## Cost
 

@@ -14,18 +14,30 @@ import subprocess
 
 import pytest
 
+from support.known_issues import known_issue
 
-BACKUP_ARCHIVE = pathlib.Path(__file__).resolve().parents[2] / "resources/backups/format-3-generated-key.tar.gz"
-LAST_VERSION = 4
+ARCHIVE_DIRECTORY = pathlib.Path(__file__).resolve().parents[2] / "resources/backups"
+
+pytestmark = pytest.mark.cluster(replicas=1, dispatchers=1)
 
 
-@pytest.mark.cluster(replicas=1, dispatchers=1)
-def test_old_log_with_generated_key(cluster):
-    subprocess.run(["tar", "-xzf", BACKUP_ARCHIVE, "-C", cluster.work_directory], check=True)
-    version = LAST_VERSION
+def restore_archive(cluster, archive_name, version):
+    subprocess.run(["tar", "-xzf", ARCHIVE_DIRECTORY / archive_name, "-C", cluster.work_directory], check=True)
     result = cluster.run_command("restore", f"--from={cluster.work_directory}/backup", f"--version={version}",
                                  f"--work-directory={cluster.work_directory}", check=False)
     if result.returncode != 0:
         pytest.fail(f"restore failed: {result.stderr.strip().splitlines()[-1]}")
+
+
+def test_old_log_with_generated_key(cluster):
+    restore_archive(cluster, "format-3-generated-key.tar.gz", version=4)
     rows = cluster.retry_transaction("SELECT note FROM t ORDER BY ends_at")
     assert rows == [("used",), (None,)], f"the restored notes are {rows}"
+
+
+@known_issue("restore failed: .*21000")
+def test_old_log_with_key_of_two_rows(cluster):
+    """As above, without `note` and its update. The second row is March 2025 in Tokyo, where its key is 1 month too."""
+    restore_archive(cluster, "format-3-ambiguous-key.tar.gz", version=3)
+    rows = cluster.retry_transaction("SELECT extract(month FROM ends_at + '1 day')::int FROM t ORDER BY 1")
+    assert rows == [(2,), (4,)], f"the restored rows end in the months {rows}"

@@ -89,6 +89,7 @@ final class ClientService {
             cluster.get(CertifierSettings.WINDOW_KEYS) / CertifierSettings.WINDOW_GENERATIONS,
             CertifierSettings.WINDOW_GENERATIONS,
             cluster.getNodes(Role.CERTIFIER).size()));
+    proposeCommand(new Command.RecordUpgrade());
     linksByClientId.values().forEach(this::announceLeadership);
   }
 

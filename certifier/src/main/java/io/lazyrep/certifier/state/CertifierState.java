@@ -209,6 +209,8 @@ public final class CertifierState {
     } else if (command instanceof Command.BeginTerm term) {
       window.resize(term.generationKeys(), term.generationCount());
       storage = storage.withCertifierCount(term.certifierCount());
+    } else if (command instanceof Command.RecordUpgrade) {
+      counters.recordUpgrade(position.version());
     } else if (command instanceof Command.ReportDiskSpace report) {
       storage = storage.withDiskSpace(report);
     } else if (command instanceof Command.ReportBackup report) {

@@ -259,10 +259,16 @@ final class CounterTable {
     }
   }
 
+  void recordUpgrade(long committedVersion) {
+    fields.putIfAbsent(BackupCounters.UPGRADE_VERSION, committedVersion);
+  }
+
   /** Returns the least version that the certifiers' base backup should have. */
   long getRequiredBackupVersion() {
     return Math.max(
-        fields.getOrDefault(BackupCounters.UNREPLAYABLE_VERSION, 0L),
+        Math.max(
+            fields.getOrDefault(BackupCounters.UNREPLAYABLE_VERSION, 0L),
+            fields.getOrDefault(BackupCounters.UPGRADE_VERSION, 0L)),
         fields.getOrDefault(BackupCounters.EVICTABLE_VERSION, 0L));
   }
 

@@ -43,6 +43,23 @@ class CertifierStateTest {
   }
 
   @Test
+  void requiresABaseBackupOnlyOfTheVersionsBeforeTheUpgrade() {
+    certify(0, writeKeys("s.t", 1));
+    apply(new Command.RecordUpgrade());
+    certify(1, writeKeys("s.t", 2));
+    apply(new Command.RecordUpgrade());
+    assertThat(state.getRequiredBackupVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void requiresNoBaseBackupOfANewCluster() {
+    apply(new Command.RecordUpgrade());
+    certify(0, writeKeys("s.t", 1));
+    apply(new Command.RecordUpgrade());
+    assertThat(state.getRequiredBackupVersion()).isZero();
+  }
+
+  @Test
   void setvalInvalidatesCachedValuesWithAVersionThatAbortsNobody() {
     var definition =
         new SequenceDefinition("s", new SequenceDefinition.Origin(1, false, 1), 1, 1, 999, false);

@@ -14,6 +14,12 @@ public final class BackupCounters {
    */
   public static final String UNREPLAYABLE_VERSION = "\0unreplayable";
 
+  /**
+   * The last version of formats 1 to 4, or 0 if the cluster has none. Their writesets can lack what
+   * a replay needs, see journal/old-logs.md.
+   */
+  public static final String UPGRADE_VERSION = "\0upgrade";
+
   /** The last version before which a sequence existed whose counter has been deleted. */
   public static final String EVICTED_VERSION = "\0evicted";
 
@@ -25,7 +31,8 @@ public final class BackupCounters {
 
   /** They describe the log of one cluster, so a restore does not copy them. */
   public static final Set<String> NAMES =
-      Set.of(UNREPLAYABLE_VERSION, EVICTED_VERSION, EVICTABLE_VERSION, SEED_VERSION);
+      Set.of(
+          UNREPLAYABLE_VERSION, UPGRADE_VERSION, EVICTED_VERSION, EVICTABLE_VERSION, SEED_VERSION);
 
   private BackupCounters() {}
 }

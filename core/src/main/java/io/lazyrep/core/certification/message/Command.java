@@ -65,6 +65,10 @@ public sealed interface Command {
   record BeginTerm(int generationKeys, int generationCount, int certifierCount)
       implements Command {}
 
+  /** Follows {@link BeginTerm}. The first one sets {@link BackupCounters#UPGRADE_VERSION}. */
+  @Tag(0x540d)
+  record RecordUpgrade() implements Command {}
+
   /** Updates are refused while fewer than a quorum of certifiers have enough free disk space. */
   @Tag(0x3b4c)
   record ReportDiskSpace(String nodeId, boolean isLow) implements Command {}
