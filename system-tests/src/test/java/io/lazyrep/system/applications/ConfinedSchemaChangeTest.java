@@ -270,6 +270,7 @@ class ConfinedSchemaChangeTest {
           DROP TABLE marker | CREATE TABLE halls (name text DEFAULT 'public.marker'::regclass::text) | 2BP01
           CREATE VIEW halls AS TABLE totals | DROP VIEW totals | 42P01
           DROP INDEX early.halls_id_idx | CREATE TABLE early.halls (id int); CREATE INDEX ON early.halls (id) | ``
+          CREATE STATISTICS early.couples ON id, state FROM orders | ALTER STATISTICS early.pairs RENAME TO couples | `42710|23505`
           CREATE FUNCTION hall_count() RETURNS int RETURN 1 | CREATE TABLE halls () | ``
           CREATE TABLE halls (state mood) | DROP TYPE mood CASCADE | 42704
           """)
@@ -277,6 +278,7 @@ class ConfinedSchemaChangeTest {
       throws Exception {
     execute(
         first, "CREATE TABLE early.other (id int); CREATE INDEX halls_id_idx ON early.other (id)");
+    execute(first, "CREATE STATISTICS early.pairs ON (id / 2) FROM early.other");
     execute(second, "BEGIN");
     execute(second, secondChange);
     CompletableFuture<String> sqlState =
@@ -296,6 +298,7 @@ class ConfinedSchemaChangeTest {
           INSERT INTO orders (state) VALUES ('sad') | GRANT USAGE ON TYPE amount TO PUBLIC | true
           INSERT INTO orders (state) VALUES ('sad') | ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'; ALTER TYPE mood ADD VALUE 'sad' | false
           INSERT INTO payments VALUES (1, 5, 'venues') | CREATE TABLE halls () | true
+          INSERT INTO payments VALUES (1, 5) | CREATE STATISTICS states ON id, state FROM orders; ALTER STATISTICS states RENAME TO moods | true
           INSERT INTO payments VALUES (1, 5, 'venues') | ALTER TABLE venues RENAME TO halls | false
           INSERT INTO payments VALUES (1, 5, 'venues_pkey') | ALTER INDEX venues_pkey RENAME TO halls | false
           INSERT INTO payments VALUES (1, 7) | ALTER DOMAIN amount ADD CHECK (VALUE <> 7) | false

@@ -141,6 +141,8 @@ final class SchemaFootprint {
         dependsOnAllNames |=
             token.value().getBytes(StandardCharsets.UTF_8).length > MAX_EXACT_NAME_BYTES
                 || token.isWord("uescape")
+                // No key stands for the name of a statistics object.
+                || (index == 1 && token.isWord("statistics"))
                 // It moves indexes and sequences, whose names the text lacks.
                 || (token.isWord("schema") && index > 0 && tokens.get(index - 1).isWord("set"))
                 || NUMBERED_NAME.matcher(token.value()).find();

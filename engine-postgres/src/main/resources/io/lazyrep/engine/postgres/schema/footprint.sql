@@ -3,7 +3,7 @@
 
 CREATE OR REPLACE FUNCTION lazyrep_internal.is_relation_command(command_tag text) RETURNS boolean
 LANGUAGE sql IMMUTABLE
-RETURN command_tag ~ '^(CREATE|ALTER|DROP|REFRESH) (TABLE|INDEX|SEQUENCE|(MATERIALIZED )?VIEW|TRIGGER|POLICY|RULE)$'
+RETURN command_tag ~ '^(CREATE|ALTER|DROP|REFRESH) (TABLE|INDEX|SEQUENCE|(MATERIALIZED )?VIEW|TRIGGER|POLICY|RULE|STATISTICS)$'
     OR command_tag IN ('CREATE TABLE AS', 'SELECT INTO', 'COMMENT', 'GRANT', 'REVOKE');
 
 -- Follows GRANT or REVOKE, which neither lock nor report their objects. A command for a whole schema
@@ -110,7 +110,7 @@ BEGIN
             WHERE oid < 10000 AND relkind = 'r' AND relname NOT IN ('pg_class', 'pg_attribute',
                     'pg_attrdef', 'pg_constraint', 'pg_index', 'pg_inherits', 'pg_partitioned_table',
                     'pg_trigger', 'pg_rewrite', 'pg_policy', 'pg_sequence', 'pg_type', 'pg_depend',
-                    'pg_shdepend', 'pg_description', 'pg_statistic', 'pg_statistic_ext_data')
+                    'pg_shdepend', 'pg_description', 'pg_statistic', 'pg_statistic_ext', 'pg_statistic_ext_data')
                 AND CASE WHEN allows_new_objects THEN 0 ELSE pg_stat_get_xact_tuples_inserted(oid) END
                     + lazyrep_internal.count_client_updates(oid) + pg_stat_get_xact_tuples_deleted(oid) > 0)
         -- REASSIGN OWNED in a routine can change a type alone.
