@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "verify",
     description = {
-      "Compares all replicas' table checksums at one version. Exit code 0 only if all are identical.",
+      "Compares all replicas' checksums of each table or key range. Exit code 0 only if all are identical.",
       "A replica that differs from the majority is taken out of service and rebuilt."
     })
 final class VerifyCommand implements Callable<Integer> {
@@ -57,7 +57,7 @@ final class VerifyCommand implements Callable<Integer> {
   }
 
   private static ChecksumComparison printComparison(ClusterClient client, Duration timeout) {
-    ChecksumComparison comparison = ReplicaVerifier.compare(client, timeout);
+    ChecksumComparison comparison = ReplicaVerifier.compare(client, timeout, System.err::println);
     comparison.describe().forEach(System.out::println);
     return comparison;
   }

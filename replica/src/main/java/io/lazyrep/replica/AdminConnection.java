@@ -12,7 +12,6 @@ import io.lazyrep.replica.rebuild.RebuildCause;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves the operator commands of one link. */
@@ -62,10 +61,7 @@ final class AdminConnection implements LinkHandler<ReplicaAdminRequest, ReplicaA
             .thenCompose(
                 snapshot -> {
                   closeFuture.thenRun(snapshot.engineSnapshot()::release);
-                  return snapshot
-                      .engineSnapshot()
-                      .computeRemainingChecksums(
-                          Set.copyOf(request.excludedTables()), request.holdsLocks());
+                  return snapshot.engineSnapshot().computeRemainingChecksums(request.plan());
                 });
     Futures.continueOn(
         agent.getScheduler(),

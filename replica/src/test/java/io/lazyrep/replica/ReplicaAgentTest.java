@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.admin.ReplicaAdminRequest;
 import io.lazyrep.core.admin.ReplicaAdminResponse;
+import io.lazyrep.core.backup.ChecksumPlan;
 import io.lazyrep.core.backup.TableChecksums;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.config.ClusterConfig;
@@ -121,11 +122,13 @@ class ReplicaAgentTest {
 
   @Test
   void opensASnapshotInTheMiddleOfABatch() {
-    adminLink.send(new ReplicaAdminRequest.ComputeChecksums(3, 10_000, List.of(), false));
+    adminLink.send(
+        new ReplicaAdminRequest.ComputeChecksums(3, 10_000, ChecksumPlan.WHOLE_DATABASE));
     runOneSecond();
     IntStream.range(0, 5).forEach(index -> certifier.commit("seats", false));
     runOneSecond();
-    adminLink.send(new ReplicaAdminRequest.ComputeChecksums(4, 10_000, List.of(), false));
+    adminLink.send(
+        new ReplicaAdminRequest.ComputeChecksums(4, 10_000, ChecksumPlan.WHOLE_DATABASE));
     runOneSecond();
     assertThat(adminResponses.get(0))
         .isEqualTo(

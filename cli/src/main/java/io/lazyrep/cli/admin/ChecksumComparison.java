@@ -10,7 +10,8 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * The table checksums of the replicas, each table at one version up to {@code version}.
+ * The table checksums of the replicas, each table or key range at one version up to {@code
+ * version}.
  *
  * @param checksumsByReplica of the replicas that answered, each by table name
  * @param failuresByReplica why each other replica did not

@@ -6,6 +6,7 @@ import io.lazyrep.core.admin.ReplicaAdminRequest;
 import io.lazyrep.core.admin.ReplicaAdminResponse;
 import io.lazyrep.core.admin.ReplicaAdminResponse.Checksums;
 import io.lazyrep.core.admin.ReplicaAdminResponse.Refused;
+import io.lazyrep.core.backup.ChecksumPlan;
 import io.lazyrep.core.backup.ChecksumRounds;
 import io.lazyrep.core.backup.TableChecksums;
 import io.lazyrep.core.config.NodeConfig;
@@ -19,14 +20,16 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
- * Gets the checksums of all replicas at one version, without stopping updates.
+ * Gets the checksums of all replicas at common versions, without stopping updates.
  *
  * <p>A replica can only checksum a version that it has not passed. The first attempt uses the
  * committed version, which suffices on an idle cluster. Later attempts add the number of versions
  * that were committed during a lead time, which doubles with each attempt. Tables that DDL has
- * changed during an attempt are compared in {@linkplain ChecksumRounds further rounds}.
+ * changed during an attempt, and the rest of a large database, are compared in {@linkplain
+ * ChecksumRounds further rounds}.
  */
 public final class ReplicaVerifier {
   private static final Duration FIRST_LEAD_TIME = Duration.ofMillis(50);
@@ -44,26 +47,50 @@ public final class ReplicaVerifier {
 
   private final ClusterClient client;
   private final Duration timeout;
-  private final ChecksumRounds rounds = new ChecksumRounds();
+  private final ChecksumRounds rounds;
+  private final Consumer<String> progressListener;
 
   /** The replicas that get no more requests, each with the reason. */
   private final Map<String, String> excludedReplicas = new TreeMap<>();
 
   private long deadline;
 
-  private ReplicaVerifier(ClusterClient client, Duration timeout) {
+  private ReplicaVerifier(
+      ClusterClient client,
+      Duration timeout,
+      long roundDurationMs,
+      Consumer<String> progressListener) {
     this.client = client;
+    this.progressListener = progressListener;
+    rounds = new ChecksumRounds(roundDurationMs);
     this.timeout = timeout;
     this.deadline = System.nanoTime() + timeout.toNanos();
   }
 
   /**
-   * Compares the replicas.
+   * Compares the replicas in short rounds, each at its own version.
    *
    * @param timeout for reaching a common version; computing the checksums may take longer
+   * @param progressListener gets a description of the progress between two rounds
    */
+  public static ChecksumComparison compare(
+      ClusterClient client, Duration timeout, Consumer<String> progressListener) {
+    return new ReplicaVerifier(client, timeout, ChecksumRounds.ROUND_DURATION_MS, progressListener)
+        .run();
+  }
+
+  /** Compares the replicas in short rounds, without reports of the progress. */
   public static ChecksumComparison compare(ClusterClient client, Duration timeout) {
-    return new ReplicaVerifier(client, timeout).run();
+    return compare(client, timeout, progress -> {});
+  }
+
+  /** Reads each table under one snapshot, so that a staging engine has the same checksums. */
+  public static ChecksumComparison compareWholeTables(ClusterClient client, Duration timeout) {
+    return createWholeTableVerifier(client, timeout).run();
+  }
+
+  private static ReplicaVerifier createWholeTableVerifier(ClusterClient client, Duration timeout) {
+    return new ReplicaVerifier(client, timeout, ChecksumPlan.UNLIMITED, progress -> {});
   }
 
   /**
@@ -73,7 +100,8 @@ public final class ReplicaVerifier {
    * @param timeout for the commit of that version
    */
   public static ChecksumComparison compareAt(ClusterClient client, long version, Duration timeout) {
-    Attempt attempt = new ReplicaVerifier(client, timeout).attempt(version, timeout.dividedBy(2));
+    Attempt attempt =
+        createWholeTableVerifier(client, timeout).attempt(version, timeout.dividedBy(2));
     Map<String, Map<String, String>> checksums = new LinkedHashMap<>();
     Map<String, String> failures = new TreeMap<>(attempt.failuresByReplica());
     attempt
@@ -99,9 +127,16 @@ public final class ReplicaVerifier {
       boolean isComplete = result.failuresByReplica().keySet().equals(excludedReplicas.keySet());
       if (isComplete || getRemainingMillis() == 0) {
         rounds.addRound(result.resultsByReplica());
-        if (!isComplete || !rounds.needsRound()) {
+        if (!rounds.needsRound()) {
           return createComparison(result);
         }
+        excludedReplicas.putAll(result.failuresByReplica());
+        progressListener.accept(
+            "%d tables and definitions are compared and %d remain; %d rows of large tables are equal"
+                .formatted(
+                    rounds.listComparedTables().size(),
+                    rounds.listPendingTables().size(),
+                    rounds.countRangeRows()));
         deadline = System.nanoTime() + timeout.toNanos();
         leadTime = Duration.ZERO;
       }
@@ -187,7 +222,7 @@ public final class ReplicaVerifier {
   private Attempt attempt(long version, Duration leadTime) {
     var request =
         new ReplicaAdminRequest.ComputeChecksums(
-            version, getRemainingMillis(), rounds.listComparedTables(), rounds.needsLocks());
+            version, getRemainingMillis(), rounds.createPlan());
     Map<String, CompletableFuture<ReplicaAdminResponse>> responses = new LinkedHashMap<>();
     for (String id : listIncludedReplicas()) {
       responses.put(id, client.call(ReplicaAdminRequest.PROTOCOL, id, request));

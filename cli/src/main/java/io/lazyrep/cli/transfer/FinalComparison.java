@@ -43,7 +43,7 @@ record FinalComparison(ImportOptions options, SourcePublication publication) {
       Map<String, String> expected = engine.computeChecksums();
       ChecksumComparison replicas = checksums == null ? null : checksums.join();
       if (replicas == null || !replicas.failuresByReplica().isEmpty()) {
-        replicas = ReplicaVerifier.compare(client, ReplicaComparison.VERIFY_TIMEOUT);
+        replicas = ReplicaVerifier.compareWholeTables(client, ReplicaComparison.VERIFY_TIMEOUT);
       }
       ReplicaComparison.checkReplicas(replicas, version, expected);
     }

@@ -43,7 +43,7 @@ final class ReplicaComparison {
         } while (!progress.toString().isEmpty());
       }
       return checkReplicas(
-          ReplicaVerifier.compare(client, VERIFY_TIMEOUT), version, expectedChecksums);
+          ReplicaVerifier.compareWholeTables(client, VERIFY_TIMEOUT), version, expectedChecksums);
     }
   }
 

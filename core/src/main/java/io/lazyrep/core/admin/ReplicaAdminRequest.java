@@ -1,7 +1,7 @@
 package io.lazyrep.core.admin;
 
+import io.lazyrep.core.backup.ChecksumPlan;
 import io.lazyrep.core.runtime.Protocol;
-import java.util.List;
 
 /** Operator commands for a replica. Each gets one {@link ReplicaAdminResponse}. */
 public sealed interface ReplicaAdminRequest {
@@ -13,8 +13,7 @@ public sealed interface ReplicaAdminRequest {
    * it takes to open a snapshot. It is refused if the replica is past that version, or has not
    * reached it after {@code timeoutMs}.
    */
-  record ComputeChecksums(
-      long version, long timeoutMs, List<String> excludedTables, boolean holdsLocks)
+  record ComputeChecksums(long version, long timeoutMs, ChecksumPlan plan)
       implements ReplicaAdminRequest {}
 
   /**

@@ -1,7 +1,6 @@
 package io.lazyrep.core.backup;
 
 import io.lazyrep.core.runtime.Protocol;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +36,7 @@ public sealed interface ImageRequest {
    */
   record Capture(String imageId, @Nullable Long version) implements ImageRequest {}
 
-  record ComputeChecksums(String imageId, List<String> excludedTables, boolean holdsLocks)
-      implements ImageRequest {}
+  record ComputeChecksums(String imageId, ChecksumPlan plan) implements ImageRequest {}
 
   record CompleteManifest(String imageId) implements ImageRequest {}
 

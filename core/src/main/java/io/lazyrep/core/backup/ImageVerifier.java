@@ -34,7 +34,7 @@ public final class ImageVerifier {
   private final Session source;
   private final List<String> witnessIds;
   private final Supplier<CompletableFuture<Long>> committedVersion;
-  private final ChecksumRounds rounds = new ChecksumRounds();
+  private final ChecksumRounds rounds = new ChecksumRounds(ChecksumRounds.ROUND_DURATION_MS);
   private int witnessCount = 1;
   private int failedRoundCount;
 
@@ -147,9 +147,7 @@ public final class ImageVerifier {
     Map<String, TableChecksums> results = new LinkedHashMap<>();
     List<CompletableFuture<Void>> calls = new ArrayList<>();
     for (Session session : sessions) {
-      var request =
-          new ImageRequest.ComputeChecksums(
-              session.imageId(), rounds.listComparedTables(), rounds.needsLocks());
+      var request = new ImageRequest.ComputeChecksums(session.imageId(), rounds.createPlan());
       calls.add(
           session
               .client()
@@ -191,11 +189,16 @@ public final class ImageVerifier {
     return outvoted
         .call(new ImageRequest.Rebuild("its checksums differ from those of two other replicas"))
         .whenComplete((done, failure) -> outvoted.close())
-        .thenRun(
-            () -> {
+        .thenCompose(
+            done -> {
               if (outvotedId.equals(source.client().getNodeId())) {
                 throw new ImageTransferException(outvotedId + " differs from two other replicas");
               }
+              // The comparison of a large table has stopped at the range that differs.
+              witnessIds.remove(outvotedId);
+              witnessCount = 1;
+              rounds.discardTables(differences.keySet());
+              return runRounds();
             });
   }
 

@@ -2,6 +2,7 @@ package io.lazyrep.engine.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.core.backup.ChecksumPlan;
 import io.lazyrep.core.backup.ChecksumRounds;
 import io.lazyrep.core.backup.TableChecksums;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
@@ -69,7 +70,12 @@ class ChecksumSnapshotTest {
         PAIR.second.server.await(
             () ->
                 snapshot
-                    .computeRemainingChecksums(excludedTables, true)
+                    .computeRemainingChecksums(
+                        new ChecksumPlan(
+                            List.copyOf(excludedTables),
+                            List.of("public.plain"),
+                            ChecksumPlan.UNLIMITED,
+                            Map.of()))
                     .thenCombine(
                         session.executeScript(truncation), (checksums, done) -> checksums));
 
@@ -373,7 +379,7 @@ class ChecksumSnapshotTest {
 
   /** The first replica reads its snapshot before {@code script}, and the second after it. */
   private static ChecksumRounds compareAcrossDdl(String script) {
-    ChecksumRounds rounds = new ChecksumRounds();
+    ChecksumRounds rounds = new ChecksumRounds(ChecksumPlan.UNLIMITED);
     TableChecksums first = computeChecksums(PAIR.first, openSnapshot(PAIR.first), rounds);
     EngineSnapshot snapshot = openSnapshot(PAIR.second);
     for (String statement : script.split("; ", -1)) {
@@ -390,9 +396,6 @@ class ChecksumSnapshotTest {
 
   private static TableChecksums computeChecksums(
       ReplicaPair.Node node, EngineSnapshot snapshot, ChecksumRounds rounds) {
-    return node.server.await(
-        () ->
-            snapshot.computeRemainingChecksums(
-                Set.copyOf(rounds.listComparedTables()), rounds.needsLocks()));
+    return node.server.await(() -> snapshot.computeRemainingChecksums(rounds.createPlan()));
   }
 }

@@ -1,8 +1,8 @@
 package io.lazyrep.replica.engine;
 
+import io.lazyrep.core.backup.ChecksumPlan;
 import io.lazyrep.core.backup.TableChecksums;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The database at one version, while apply continues. */
@@ -14,14 +14,11 @@ public interface EngineSnapshot {
   CompletableFuture<Map<String, String>> computeChecksums();
 
   /**
-   * Like {@link #computeChecksums}, but may omit {@code excludedTables}, and reports the tables
-   * that concurrent DDL affects instead of failing. The default suits a snapshot that includes the
-   * schema.
-   *
-   * @param holdsLocks whether DDL waits for the whole scan of its table
+   * Like {@link #computeChecksums}, but may read only the part that {@code plan} describes, and
+   * reports the tables that concurrent DDL affects instead of failing. The default suits a snapshot
+   * in memory that includes the schema.
    */
-  default CompletableFuture<TableChecksums> computeRemainingChecksums(
-      Set<String> excludedTables, boolean holdsLocks) {
+  default CompletableFuture<TableChecksums> computeRemainingChecksums(ChecksumPlan plan) {
     return computeChecksums().thenApply(TableChecksums::ofExact);
   }
 

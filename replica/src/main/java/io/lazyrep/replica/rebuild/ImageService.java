@@ -131,8 +131,7 @@ public final class ImageService {
       } else if (request instanceof ImageRequest.Capture capture) {
         return attachSession(capture.imageId()).capture(capture.version());
       } else if (request instanceof ImageRequest.ComputeChecksums compute) {
-        return attachSession(compute.imageId())
-            .computeChecksums(compute.excludedTables(), compute.holdsLocks());
+        return attachSession(compute.imageId()).computeChecksums(compute.plan());
       } else if (request instanceof ImageRequest.CompleteManifest complete) {
         return runStep(complete.imageId(), ImageSession::completeManifest);
       } else if (request instanceof ImageRequest.Close close) {

@@ -1,6 +1,7 @@
 package io.lazyrep.replica.rebuild;
 
 import io.lazyrep.core.backup.BlockLayout;
+import io.lazyrep.core.backup.ChecksumPlan;
 import io.lazyrep.core.backup.ImageManifest;
 import io.lazyrep.core.backup.ImageResponse;
 import io.lazyrep.core.backup.ImageTransferException;
@@ -11,7 +12,6 @@ import io.lazyrep.replica.apply.StreamApplier;
 import io.lazyrep.replica.engine.EngineImage;
 import io.lazyrep.replica.engine.EngineSnapshot;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -113,15 +113,12 @@ final class ImageSession {
         });
   }
 
-  CompletableFuture<ImageResponse> computeChecksums(
-      List<String> excludedTables, boolean holdsLocks) {
+  CompletableFuture<ImageResponse> computeChecksums(ChecksumPlan plan) {
     EngineSnapshot captured = snapshot;
     if (captured == null) {
       throw new ImageTransferException("image " + manifest.id() + " has no snapshot");
     }
-    return captured
-        .computeRemainingChecksums(Set.copyOf(excludedTables), holdsLocks)
-        .thenApply(ImageResponse.Checksums::new);
+    return captured.computeRemainingChecksums(plan).thenApply(ImageResponse.Checksums::new);
   }
 
   CompletableFuture<ImageResponse> completeManifest() {

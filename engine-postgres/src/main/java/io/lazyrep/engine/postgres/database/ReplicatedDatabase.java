@@ -195,9 +195,7 @@ public final class ReplicatedDatabase {
 
   /** Implements {@code Engine.openSnapshot}. */
   public CompletableFuture<EngineSnapshot> openSnapshot() {
-    return connector
-        .connectAsSuperuser(SessionSettings.createAgentSettings())
-        .thenCompose(connection -> ChecksumSnapshot.open(connection, applier));
+    return ChecksumSnapshot.open(connector, applier);
   }
 
   /** See {@link Applier#adoptCommit}. */

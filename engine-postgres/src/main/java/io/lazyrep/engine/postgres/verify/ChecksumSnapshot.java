@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.verify;
 
+import io.lazyrep.core.backup.ChecksumPlan;
 import io.lazyrep.core.backup.TableChecksums;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.engine.postgres.apply.Applier;
@@ -7,7 +8,7 @@ import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.RelationChanges;
 import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.catalog.TableName;
-import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.replica.engine.EngineSnapshot;
 import java.util.ArrayList;
@@ -19,11 +20,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** A snapshot on its own connection, from which the tables' checksums are computed. */
+/** A snapshot on connections of its own, from which the tables' checksums are computed. */
 public final class ChecksumSnapshot implements EngineSnapshot {
-  private final BackendConnection connection;
+  private final SnapshotConnections connections;
   private final Applier applier;
   private final Catalog catalog;
   private final long version;
@@ -36,34 +39,27 @@ public final class ChecksumSnapshot implements EngineSnapshot {
   private final List<String> unreadDefinitions = new ArrayList<>();
   private final List<String> lateDefinitions = new ArrayList<>();
 
-  private ChecksumSnapshot(BackendConnection connection, Applier applier) {
-    this.connection = connection;
+  /** The names of the tables and definitions that the plan's duration has left unread. */
+  private final List<String> deferredNames = new ArrayList<>();
+
+  private String lastReadName = "";
+
+  private ChecksumSnapshot(SnapshotConnections connections, Applier applier) {
+    this.connections = connections;
     this.applier = applier;
     this.catalog = applier.getCatalog();
     this.version = applier.getPosition().version();
   }
 
   /** Takes the snapshot. {@code applier} must apply nothing until the future completes. */
-  public static CompletableFuture<EngineSnapshot> open(
-      BackendConnection connection, Applier applier) {
-    return connection
-        .executeScript(
-            "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT lazyrep_internal.check_snapshot("
-                + applier.getPosition().version()
-                + "); SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0; SAVEPOINT "
-                + ChecksumScan.SAVEPOINT)
-        .whenComplete(
-            (begun, failure) -> {
-              if (failure != null) {
-                connection.close();
-              }
-            })
-        .thenApply(begun -> new ChecksumSnapshot(connection, applier));
+  public static CompletableFuture<EngineSnapshot> open(Connector connector, Applier applier) {
+    return SnapshotConnections.open(connector, applier.getPosition().version())
+        .thenApply(connections -> new ChecksumSnapshot(connections, applier));
   }
 
   @Override
   public CompletableFuture<Map<String, String>> computeChecksums() {
-    return computeRemainingChecksums(Set.of(), false)
+    return computeRemainingChecksums(ChecksumPlan.WHOLE_DATABASE)
         .thenApply(
             result -> {
               if (!result.isExact()) {
@@ -75,39 +71,68 @@ public final class ChecksumSnapshot implements EngineSnapshot {
   }
 
   @Override
-  public CompletableFuture<TableChecksums> computeRemainingChecksums(
-      Set<String> excludedTables, boolean holdsLocks) {
+  public CompletableFuture<TableChecksums> computeRemainingChecksums(ChecksumPlan plan) {
+    Set<String> excludedNames = Set.copyOf(plan.excludedTables());
+    TableReader reader = new TableReader(connections, plan, checksums);
     List<Table> tables =
         catalog.getTables().stream()
-            .filter(table -> !excludedTables.contains(table.name().toString()))
+            .filter(table -> !excludedNames.contains(table.name().toString()))
             .sorted(Comparator.comparing(table -> table.name().toSql()))
             .toList();
-    return DefinitionChecksums.listDefinitions(connection)
+    Map<String, Long> nameCounts =
+        tables.stream()
+            .collect(
+                Collectors.groupingBy(table -> table.name().toString(), Collectors.counting()));
+    // All replicas read in the same order, so that each round has a part that they all finish.
+    return DefinitionChecksums.listDefinitions(connections.getFirst())
         .thenCompose(
             definitions ->
                 Futures.forEachInOrder(
                     definitions.stream()
-                        .filter(definition -> !excludedTables.contains(definition.key()))
+                        .filter(definition -> !excludedNames.contains(definition.key()))
+                        .sorted(Comparator.comparing(DefinitionChecksums.Definition::key))
                         .toList(),
-                    this::readDefinition))
-        .thenCompose(done -> Futures.forEachInOrder(tables, table -> readTable(table, holdsLocks)))
-        .whenComplete((done, failure) -> connection.close())
+                    definition ->
+                        readOrDefer(reader, definition.key(), () -> readDefinition(definition))))
+        .thenCompose(
+            done ->
+                Futures.forEachInOrder(
+                    tables,
+                    table -> {
+                      String name = table.name().toString();
+                      boolean isUnique = nameCounts.getOrDefault(name, 0L) == 1;
+                      return readOrDefer(reader, name, () -> readTable(reader, table, isUnique));
+                    }))
+        .whenComplete((done, failure) -> release())
         .thenApply(
             done ->
                 new TableChecksums(
                     checksums,
                     Stream.concat(listUnreadNames().stream(), unreadDefinitions.stream()).toList(),
-                    Stream.concat(listUnstableNames().stream(), lateDefinitions.stream())
-                        .toList()));
+                    Stream.concat(listUnstableNames().stream(), lateDefinitions.stream()).toList(),
+                    deferredNames,
+                    reader.keyRanges,
+                    reader.pageChecks));
   }
 
   @Override
   public void release() {
-    connection.close();
+    connections.close();
+  }
+
+  /** The first name is always read, and so are all consecutive objects of one name. */
+  private CompletableFuture<Void> readOrDefer(
+      TableReader reader, String name, Supplier<CompletableFuture<Void>> read) {
+    if (reader.isExpired() && !lastReadName.isEmpty() && !lastReadName.equals(name)) {
+      deferredNames.add(name);
+      return CompletableFuture.completedFuture(null);
+    }
+    lastReadName = name;
+    return read.get();
   }
 
   private CompletableFuture<Void> readDefinition(DefinitionChecksums.Definition definition) {
-    return DefinitionChecksums.computeChecksum(connection, definition)
+    return DefinitionChecksums.computeChecksum(connections.getFirst(), definition)
         .thenApply(Optional::of)
         .exceptionally(this::ignoreErrorAfterDdl)
         .thenAccept(
@@ -122,27 +147,28 @@ public final class ChecksumSnapshot implements EngineSnapshot {
   }
 
   /** A later schema change can have renamed or dropped what the query names. */
-  private Optional<String> ignoreErrorAfterDdl(Throwable failure) {
-    if (hasSchemaChanged()
-        && Futures.unwrap(failure) instanceof PostgresException error
-        && !error.isConnectionFailure()) {
+  private <T> Optional<T> ignoreErrorAfterDdl(Throwable failure) {
+    Throwable cause = Futures.unwrap(failure);
+    if (cause instanceof ScanStep.UnreadableTableException
+        || (hasSchemaChanged()
+            && cause instanceof PostgresException error
+            && !error.isConnectionFailure())) {
       return Optional.empty();
     }
-    throw new CompletionException(Futures.unwrap(failure));
+    throw new CompletionException(cause);
   }
 
-  private CompletableFuture<Void> readTable(Table table, boolean holdsLock) {
-    return ChecksumScan.computeChecksum(connection, table, holdsLock)
+  private CompletableFuture<Void> readTable(
+      TableReader reader, Table table, boolean hasUniqueName) {
+    return reader
+        .readTable(table, hasUniqueName)
+        .thenApply(done -> Optional.of(table))
         .exceptionally(this::ignoreErrorAfterDdl)
         .thenAccept(
-            checksum -> {
-              if (checksum.isEmpty()) {
+            result -> {
+              if (result.isEmpty()) {
                 unreadTables.add(table);
-                return;
-              }
-              // The tables "a.b".c and a."b.c" have one unquoted name.
-              checksums.merge(table.name().toString(), checksum.get(), String::concat);
-              if (hasSchemaChanged()) {
+              } else if (hasSchemaChanged()) {
                 lateTables.add(table);
               }
             });

@@ -3,7 +3,6 @@ package io.lazyrep.engine.postgres.verify;
 import io.lazyrep.core.backup.TableChecksums;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
-import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.Row;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,22 +40,21 @@ final class DefinitionChecksums {
   }
 
   /**
-   * Rolls back to {@link ChecksumScan#SAVEPOINT} afterwards, which releases its locks. PostgreSQL
-   * locks every table of a query that it prints, so a lock wait releases them too, and starts over.
+   * Rolls back to {@link ScanStep#SAVEPOINT} afterwards, which releases its locks. PostgreSQL locks
+   * every table of a query that it prints, so a lock wait releases them too, and starts over.
    */
   static CompletableFuture<String> computeChecksum(
       BackendConnection connection, Definition definition) {
-    connection.executeScript("SET LOCAL lock_timeout = " + ChecksumScan.RANGE_TIMEOUT_MS);
+    connection.executeScript("SET LOCAL lock_timeout = " + ScanStep.TIMEOUT_MS);
     var result =
         connection.query(
             COMPUTE_CHECKSUM.formatted(definition.kind().descriptionQuery), definition.oid());
-    connection.executeScript("ROLLBACK TO " + ChecksumScan.SAVEPOINT);
+    connection.executeScript("ROLLBACK TO " + ScanStep.SAVEPOINT);
     return result
         .thenApply(rows -> rows.getOnlyRow().getString(0))
         .exceptionallyCompose(
             failure ->
-                Futures.unwrap(failure) instanceof PostgresException error
-                        && ChecksumScan.TIMEOUT_STATES.contains(error.getSqlState())
+                ScanStep.isTimeout(failure)
                     ? computeChecksum(connection, definition)
                     : CompletableFuture.failedFuture(failure));
   }

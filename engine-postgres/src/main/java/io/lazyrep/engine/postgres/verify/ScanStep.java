@@ -1,0 +1,104 @@
+package io.lazyrep.engine.postgres.verify;
+
+import io.lazyrep.core.runtime.Futures;
+import io.lazyrep.engine.postgres.catalog.Table;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.PostgresException;
+import io.lazyrep.engine.postgres.connection.Row;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of one short query on a table. The table's lock is released after each, so that DDL,
+ * and the queries behind it, wait for one step at most.
+ *
+ * @param sizeBytes includes the table's TOAST data
+ */
+record ScanStep(@Nullable String value, boolean wasFast, long pageCount, long sizeBytes) {
+  /** The savepoint that the connection's transaction must have. */
+  static final String SAVEPOINT = "checksum";
+
+  static final int TIMEOUT_MS = 200;
+  static final String LOCK_TIMEOUT = "55P03";
+
+  /** A statement timeout and a lock timeout. */
+  private static final Set<String> TIMEOUT_STATES = Set.of("57014", LOCK_TIMEOUT);
+
+  private static final String PROGRAM_LIMIT_EXCEEDED = "54000";
+
+  /**
+   * The row of pg_class is that of the snapshot, while the table's name and file are the current
+   * ones.
+   */
+  private static final String RUN_STEP =
+      """
+      SELECT value, clock_timestamp() - statement_timestamp() < interval '70 ms',
+        pg_relation_size($2::regclass) / int8in(textout(current_setting('block_size'))),
+        pg_table_size($2::regclass),
+        EXISTS (SELECT FROM pg_class c WHERE c.oid = $1::oid AND c.oid = $2::regclass::oid
+          AND c.relfilenode = pg_relation_filenode(c.oid::regclass))
+      FROM lazyrep_internal.scan_table($1::oid, $3::text)
+      """;
+
+  /** The table was replaced or rewritten after the snapshot, or is about to be. */
+  static final class UnreadableTableException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /**
+   * Evaluates {@code query}, which returns at most one text, and rolls back to {@code savepoint}.
+   */
+  static CompletableFuture<ScanStep> runQuery(
+      BackendConnection connection,
+      Table table,
+      String query,
+      String savepoint,
+      boolean hasTimeout) {
+    // A timeout can also fail the previous rollback.
+    connection.executeScript(
+        "ROLLBACK TO %s; SET LOCAL lock_timeout = %d; SET LOCAL statement_timeout = %d"
+            .formatted(savepoint, TIMEOUT_MS, hasTimeout ? TIMEOUT_MS : 0));
+    var rows =
+        connection.enqueueUncached(
+            RUN_STEP,
+            table.oid(),
+            table.name().toSql(),
+            "SELECT NULL::tid, NULL::xid, textsend((" + query + "))");
+    connection.sync();
+    connection.executeScript("ROLLBACK TO " + savepoint);
+    return rows.thenApply(result -> parseRow(result.getOnlyRow()));
+  }
+
+  /** Reads only the size of {@code table}, and waits for its lock. */
+  static CompletableFuture<ScanStep> measureTable(BackendConnection connection, Table table) {
+    return runQuery(connection, table, "SELECT ''", SAVEPOINT, false)
+        .exceptionallyCompose(
+            failure ->
+                isTimeout(failure)
+                    ? measureTable(connection, table)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  static String getSqlState(Throwable failure) {
+    return Futures.unwrap(failure) instanceof PostgresException error ? error.getSqlState() : "";
+  }
+
+  static boolean isTimeout(Throwable failure) {
+    return TIMEOUT_STATES.contains(getSqlState(failure));
+  }
+
+  /** Whether the text of a row has exceeded 1 GB. */
+  static boolean exceedsAllocationLimit(Throwable failure) {
+    return getSqlState(failure).equals(PROGRAM_LIMIT_EXCEEDED)
+        || String.valueOf(failure.getMessage()).contains("invalid memory alloc request size");
+  }
+
+  private static ScanStep parseRow(Row row) {
+    if (!row.getBoolean(4)) {
+      throw new UnreadableTableException();
+    }
+    return new ScanStep(
+        row.isNull(0) ? null : row.getString(0), row.getBoolean(1), row.getLong(2), row.getLong(3));
+  }
+}

@@ -1,0 +1,174 @@
+package io.lazyrep.engine.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lazyrep.core.backup.ChecksumPlan;
+import io.lazyrep.core.backup.ChecksumRounds;
+import io.lazyrep.core.backup.TableChecksums;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The comparison of a large table in rounds, each of which has time for one range. */
+class KeyRangeChecksumTest {
+  @RegisterExtension static final ReplicaPair PAIR = new ReplicaPair();
+
+  private static final String TABLE = "public.seats";
+  private static final int ROW_COUNT = 60_000;
+
+  @Test
+  void eachRangeIsComparedAtItsOwnVersion() {
+    createTable(", PRIMARY KEY (section, id)");
+    Set<String> lastKeys = new HashSet<>();
+    ChecksumRounds rounds = new ChecksumRounds(1);
+    compareTable(
+        rounds,
+        round -> {
+          PAIR.commit("UPDATE seats SET note = 'round %d' WHERE id %% 5000 = 0".formatted(round));
+          lastKeys.add(rounds.createPlan().cursors().get(TABLE).lastKey());
+        });
+
+    assertThat(lastKeys).hasSizeGreaterThan(3);
+    assertThat(rounds.getChecksums("first")).containsEntry(TABLE, "60000 equal rows");
+    assertThat(rounds.getChecksums("second")).isEqualTo(rounds.getChecksums("first"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE seats SET note = '' WHERE id = 20000",
+        "DELETE FROM seats WHERE id = 20000",
+        "UPDATE seats SET id = 70000 WHERE id = 20000"
+      })
+  void differenceNamesItsRange(String change) {
+    createTable(", PRIMARY KEY (id)");
+    changeSecondReplica(change);
+    ChecksumRounds rounds = new ChecksumRounds(60_000);
+    compareTable(rounds, round -> {});
+
+    assertThat(rounds.getChecksums("first").get(TABLE))
+        .endsWith("from after (id integer) = {16384} to (id integer) = {32768}")
+        .isNotEqualTo(rounds.getChecksums("second").get(TABLE));
+  }
+
+  @Test
+  void rowThatTheIndexLacksIsADifference() {
+    createTable(", PRIMARY KEY (id)");
+    String setReady = "UPDATE pg_index SET indisready = %s WHERE indrelid = 'seats'::regclass";
+    changeSecondReplica(setReady.formatted(false));
+    changeSecondReplica("INSERT INTO seats VALUES (7, '', '')");
+    changeSecondReplica(setReady.formatted(true));
+    ChecksumRounds rounds = new ChecksumRounds(1);
+    compareTable(rounds, round -> {});
+
+    assertThat(rounds.getChecksums("first")).containsEntry(TABLE, "60000 equal rows");
+    assertThat(rounds.getChecksums("second").get(TABLE)).contains("that the primary key lacks");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE seats DROP CONSTRAINT seats_pkey, ADD PRIMARY KEY (section, id)",
+        "ALTER TABLE seats DROP CONSTRAINT seats_pkey"
+      })
+  void changeOfTheKeyBetweenRoundsHidesNoDifference(String change) {
+    createTable(", PRIMARY KEY (id)");
+    changeSecondReplica("UPDATE seats SET note = '' WHERE id = 60000");
+    ChecksumRounds rounds = new ChecksumRounds(1);
+    compareTable(rounds, round -> runIf(round == 0, change));
+
+    assertThat(rounds.getChecksums("first").get(TABLE))
+        .isNotEqualTo(rounds.getChecksums("second").get(TABLE));
+  }
+
+  @Test
+  void tableThatIsLargeOnOneReplicaIsEqual() {
+    createTable(", PRIMARY KEY (id)");
+    PAIR.commit("DELETE FROM seats WHERE id % 3 > 0");
+    changeSecondReplica("VACUUM FULL seats");
+    ChecksumRounds rounds = new ChecksumRounds(60_000);
+    compareTable(rounds, round -> {});
+
+    assertThat(rounds.getChecksums("first")).containsEntry(TABLE, "20000 equal rows");
+    assertThat(rounds.getChecksums("second")).isEqualTo(rounds.getChecksums("first"));
+  }
+
+  /** The text of each row has 1 MB, so that no query of all rows ends within its timeout. */
+  @Test
+  void slowRangeIsHashedInParts() {
+    createTable(", PRIMARY KEY (id)");
+    PAIR.commit("UPDATE seats SET note = repeat('x', 1000000) WHERE id BETWEEN 59700 AND 59900");
+    ChecksumRounds rounds = new ChecksumRounds(60_000);
+    compareTable(rounds, round -> {});
+
+    assertThat(rounds.getChecksums("first")).containsEntry(TABLE, "60000 equal rows");
+    assertThat(rounds.getChecksums("second")).isEqualTo(rounds.getChecksums("first"));
+  }
+
+  @Test
+  void parallelScanEqualsThatOfOneConnection() {
+    createTable("");
+    // A scan that holds its lock uses one connection.
+    var serialPlan = new ChecksumPlan(List.of(), List.of(TABLE), ChecksumPlan.UNLIMITED, Map.of());
+
+    assertThat(PAIR.first.computeChecksums().get(TABLE))
+        .startsWith(ROW_COUNT + ":")
+        .isEqualTo(readRound(PAIR.second, serialPlan).checksums().get(TABLE));
+  }
+
+  /** The table has 11 MB. Its sections need quotes in the text of a key. */
+  private static void createTable(String constraint) {
+    PAIR.commit("CREATE TABLE seats (id int, section char(8), note text" + constraint + ")");
+    PAIR.commit(
+        """
+        INSERT INTO seats SELECT id, concat(chr(233), '''"\\,', id %% 2), repeat('x', 140)
+        FROM generate_series(1, %d) id"""
+            .formatted(ROW_COUNT));
+  }
+
+  /** Runs rounds until the rows are compared. They omit the definitions. */
+  private static void compareTable(ChecksumRounds rounds, IntConsumer betweenRounds) {
+    Set<String> definitions = new HashSet<>(PAIR.first.computeChecksums().keySet());
+    definitions.remove(TABLE);
+    for (int round = 0; round == 0 || rounds.needsRound(); round++) {
+      if (round > 0) {
+        betweenRounds.accept(round - 1);
+      }
+      ChecksumPlan all = rounds.createPlan();
+      var plan =
+          new ChecksumPlan(
+              List.copyOf(definitions), all.lockedTables(), all.durationMs(), all.cursors());
+      rounds.addRound(
+          Map.of("first", readRound(PAIR.first, plan), "second", readRound(PAIR.second, plan)));
+    }
+    assertThat(rounds.listComparedTables()).contains(TABLE);
+  }
+
+  private static TableChecksums readRound(ReplicaPair.Node node, ChecksumPlan plan) {
+    return node.server.await(
+        () ->
+            node.database
+                .openSnapshot()
+                .thenCompose(snapshot -> snapshot.computeRemainingChecksums(plan)));
+  }
+
+  private static void runIf(boolean condition, String statement) {
+    if (condition) {
+      PAIR.commit(statement);
+    }
+  }
+
+  private static void changeSecondReplica(String statement) {
+    PAIR.second.server.await(
+        () ->
+            PAIR.second.connector.useSuperuserConnection(
+                Map.of("session_replication_role", "replica", "search_path", "public"),
+                connection -> connection.executeScript(statement)));
+  }
+}
