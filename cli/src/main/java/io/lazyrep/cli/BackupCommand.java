@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "backup",
     description =
-        "Copies the certifiers' base backup and log to a directory. On an earlier backup's directory, it appends the new versions.")
+        "Copies the certifiers' base backup and log to a directory. On an earlier backup's directory, it appends the new versions, and adds a newer base backup.")
 final class BackupCommand implements Callable<Integer> {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(3);
 
@@ -40,12 +40,14 @@ final class BackupCommand implements Callable<Integer> {
     ClusterConfig cluster = location.readConfig();
     try (BlockingReactor loop = new BlockingReactor(cluster)) {
       BackupDirectory backup = new BackupDirectory(path);
-      BackupDirectory.Manifest manifest = new BackupWriter(loop, backup).writeBackup();
+      BackupWriter writer = new BackupWriter(loop, backup);
+      BackupDirectory.Manifest manifest = writer.writeBackup();
       System.out.printf(
           "%s holds %s%n",
           path,
           backup.readTimes().describeRange(manifest.getFirstVersion(), manifest.end().version()));
       requireNoApplyFailure(cluster, manifest);
+      writer.adoptNewerBase(manifest);
     }
     return 0;
   }

@@ -88,6 +88,7 @@ final class RestoreCommand implements Callable<Integer> {
       VersionDescriber describer = new VersionDescriber(manifest.engine(), times);
       backup.readLog(
           manifest,
+          manifest.base(),
           manifest.end().version(),
           writesets ->
               System.out.print(

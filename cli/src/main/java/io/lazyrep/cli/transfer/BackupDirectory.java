@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 /**
  * A backup outside the cluster: an optional base image in {@code image}, the later writesets in
  * {@code log}, their {@code times}, and {@code manifest}, which is replaced last and so lists only
- * durable files.
+ * durable files. A later image in {@code image-VERSION} shortens the replay once it is complete.
  */
 public record BackupDirectory(Path path) {
   /**
@@ -44,6 +44,11 @@ public record BackupDirectory(Path path) {
     }
   }
 
+  /** Where a restore starts. At version 0, {@code imageDirectory} is unused. */
+  record Base(LogPosition position, Path imageDirectory) {}
+
+  private static final String NEWER_IMAGE_PREFIX = "image-";
+
   Path getManifestFile() {
     return path.resolve("manifest");
   }
@@ -63,6 +68,40 @@ public record BackupDirectory(Path path) {
     return path.resolve("image");
   }
 
+  Path getNewerImageDirectory(long version) {
+    return path.resolve(NEWER_IMAGE_PREFIX + version);
+  }
+
+  /** Returns the latest complete image that does not exceed {@code lastVersion}. */
+  Base selectBase(Manifest manifest, long lastVersion) throws IOException {
+    Base base = new Base(manifest.base(), getImageDirectory());
+    for (Path directory : listNewerImages()) {
+      LogPosition position =
+          ImageDirectory.open(directory)
+              .filter(ImageDirectory::isComplete)
+              .map(image -> image.getManifest().position())
+              .orElse(LogPosition.START);
+      if (position.version() > base.position().version() && position.version() <= lastVersion) {
+        base = new Base(position, directory);
+      }
+    }
+    return base;
+  }
+
+  void deleteNewerImagesExcept(List<Path> keptDirectories) throws IOException {
+    for (Path directory : listNewerImages()) {
+      if (!keptDirectories.contains(directory)) {
+        ImageDirectory.delete(directory);
+      }
+    }
+  }
+
+  private List<Path> listNewerImages() throws IOException {
+    return RecordFiles.listDirectory(path).stream()
+        .filter(entry -> entry.getFileName().toString().matches(NEWER_IMAGE_PREFIX + "[0-9]+"))
+        .toList();
+  }
+
   Path getLogDirectory() {
     return path.resolve("log");
   }
@@ -74,16 +113,32 @@ public record BackupDirectory(Path path) {
     return RecordFiles.readRecord(getManifestFile(), Manifest.class);
   }
 
-  /** Passes the writesets up to {@code lastVersion} in order, after checking their running hash. */
+  /**
+   * Passes the writesets after {@code start} up to {@code lastVersion} in order, after checking
+   * that their running hash continues that of {@code start}.
+   */
   public void readLog(
-      Manifest manifest, long lastVersion, Consumer<List<CommittedWriteset>> consumer)
+      Manifest manifest,
+      LogPosition start,
+      long lastVersion,
+      Consumer<List<CommittedWriteset>> consumer)
       throws IOException {
-    LogPosition position = manifest.base();
-    for (Iterator<String> names = manifest.logFiles().iterator();
+    LogPosition position = start;
+    // The name of a file is its first version.
+    long earlierCount =
+        manifest.logFiles().stream()
+            .filter(name -> Long.parseLong(name) <= start.version() + 1)
+            .count();
+    for (Iterator<String> names =
+            manifest.logFiles().stream().skip(Math.max(0, earlierCount - 1)).iterator();
         position.version() < lastVersion; ) {
       String name = names.next();
       List<CommittedWriteset> writesets =
-          readLogFile(name).stream().filter(writeset -> writeset.version() <= lastVersion).toList();
+          readLogFile(name).stream()
+              .filter(
+                  writeset ->
+                      writeset.version() > start.version() && writeset.version() <= lastVersion)
+              .toList();
       for (CommittedWriteset writeset : writesets) {
         if (!writeset.follows(position)) {
           throw new CommandException(
@@ -103,15 +158,15 @@ public record BackupDirectory(Path path) {
   }
 
   /** Copies the image, if there is one, to {@code engineDirectory}, and checks every block. */
-  void extractImage(Manifest manifest, Path engineDirectory, ClusterConfig cluster)
+  void extractImage(Manifest manifest, Base base, Path engineDirectory, ClusterConfig cluster)
       throws IOException {
-    if (manifest.base().version() == 0) {
+    if (base.position().version() == 0) {
       return;
     }
     ImageDirectory image =
-        ImageDirectory.open(getImageDirectory())
+        ImageDirectory.open(base.imageDirectory())
             .orElseThrow(
-                () -> new CommandException(getImageDirectory() + " is missing or corrupt"));
+                () -> new CommandException(base.imageDirectory() + " is missing or corrupt"));
     ImageDirectory copy =
         ImageDirectory.create(engineDirectory.resolveSibling("image"), image.getManifest());
     for (long index = 0; index < image.getBlockCount(); index++) {

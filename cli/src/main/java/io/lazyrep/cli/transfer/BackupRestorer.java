@@ -36,6 +36,7 @@ public final class BackupRestorer {
     requireEqual("database", manifest.database(), cluster.database());
     requireEqual("owner", manifest.owner(), cluster.owner());
     Roles.checkEngineInstalled(cluster);
+    BackupDirectory.Base base = backup.selectBase(manifest, version);
     try (BlockingReactor loop = new BlockingReactor(cluster);
         WorkDirectory work = WorkDirectory.create(workParent)) {
       ClusterSeeder seeder = new ClusterSeeder(loop);
@@ -43,23 +44,34 @@ public final class BackupRestorer {
       try (var ignored =
           ProgressReporter.watchDirectory(
               "Checking and copying the base image to " + work.path(), work.path())) {
-        backup.extractImage(manifest, engineDirectory, cluster);
+        backup.extractImage(manifest, base, engineDirectory, cluster);
       }
       try (StagingEngine engine =
-          new StagingEngine(loop, applySourceLocale(backup, manifest, cluster), engineDirectory)) {
+          new StagingEngine(
+              loop,
+              base.position().version() > 0
+                  ? cluster
+                  : applySourceLocale(backup, manifest, cluster),
+              engineDirectory)) {
         engine.start();
-        if (!engine.getPosition().equals(manifest.base())) {
+        if (!engine.getPosition().equals(base.position())) {
           throw new CommandException(
               "the image in %s holds %s, expected %s"
-                  .formatted(backup.path(), engine.getPosition(), manifest.base()));
+                  .formatted(backup.path(), engine.getPosition(), base.position()));
         }
         try (var ignored =
-            new ProgressReporter(
-                "Replaying the log up to version " + version,
-                () -> "at version " + engine.getPosition().version())) {
+            ProgressReporter.watchCount(
+                "Replaying the log after version "
+                    + base.position().version()
+                    + " up to version "
+                    + version,
+                "versions",
+                () -> engine.getPosition().version(),
+                version)) {
           SkippedVersions skipped = SkippedVersions.fromCounters(manifest.counters());
           backup.readLog(
               manifest,
+              base.position(),
               version,
               writesets ->
                   engine.applyWritesets(writesets.stream().map(skipped::filterWriteset).toList()));
@@ -76,8 +88,7 @@ public final class BackupRestorer {
   /** Without an image, the staging engine creates the database, which needs the source's locale. */
   private static ClusterConfig applySourceLocale(
       BackupDirectory backup, Manifest manifest, ClusterConfig cluster) throws IOException {
-    if (manifest.base().version() > 0
-        || cluster.engine() != EngineKind.POSTGRES
+    if (cluster.engine() != EngineKind.POSTGRES
         || DatabaseLocale.findConfigured(cluster).isPresent()) {
       return cluster;
     }

@@ -3,10 +3,6 @@ package io.lazyrep.cli.transfer;
 import io.lazyrep.cli.admin.Polling;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.cli.transfer.BackupDirectory.Manifest;
-import io.lazyrep.core.backup.ImageClient;
-import io.lazyrep.core.backup.ImageDirectory;
-import io.lazyrep.core.backup.ImageDownload;
-import io.lazyrep.core.backup.ImageManifest;
 import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.message.BackupCounters;
 import io.lazyrep.core.certification.message.Command;
@@ -14,9 +10,7 @@ import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.WritesetList;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.runtime.Cancellable;
-import io.lazyrep.core.storage.DiskQueue;
 import io.lazyrep.core.storage.RecordFiles;
-import io.lazyrep.core.storage.WorkerThread;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import java.io.IOException;
@@ -30,7 +24,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Copies the certifiers' base backup and log to a directory, or appends to an earlier copy. */
@@ -38,6 +32,7 @@ public final class BackupWriter {
   private static final long LOG_FILE_BYTES = 8 << 20;
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(1);
   private static final String LOCK_FILE_NAME = "lock";
+  private static final String BASE_LOCK_FILE_NAME = "base-lock";
 
   private final BlockingReactor loop;
   private final BackupDirectory directory;
@@ -60,8 +55,7 @@ public final class BackupWriter {
       throw new CommandException(directory.path() + " is neither empty nor a backup");
     }
     Files.setPosixFilePermissions(directory.path(), PosixFilePermissions.fromString("rwx------"));
-    try (FileChannel lock =
-        FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+    try (FileChannel lock = openLockFile(lockFile)) {
       if (lock.tryLock() == null) {
         throw new CommandException("another backup is writing to " + directory.path());
       }
@@ -76,26 +70,40 @@ public final class BackupWriter {
     }
   }
 
-  /** While the certifiers have no base backup, their log is complete. */
-  private Manifest copyBase() throws IOException {
-    LogPosition base = LogPosition.START;
-    Map.Entry<String, ImageManifest> latest = null;
-    for (var offer :
-        loop.runStep(
-                () ->
-                    ImageClient.collectOffersWithRetry(loop.getReactor(), loop.listCertifierIds()))
-            .entrySet()) {
-      for (ImageManifest image : offer.getValue().backups()) {
-        LogPosition position = Objects.requireNonNull(image.position());
-        if (position.version() > base.version()) {
-          base = position;
-          latest = Map.entry(offer.getKey(), image);
-        }
+  /**
+   * Adds the certifiers' latest base backup if {@code manifest} covers its version, and deletes the
+   * one that was added before. It has its own lock, so that other runs can append the log
+   * meanwhile.
+   */
+  public void adoptNewerBase(Manifest manifest) throws IOException {
+    try (FileChannel lock = openLockFile(directory.path().resolve(BASE_LOCK_FILE_NAME))) {
+      if (lock.tryLock() == null) {
+        return;
+      }
+      long endVersion = manifest.end().version();
+      BackupDirectory.Base current = directory.selectBase(manifest, Long.MAX_VALUE);
+      BaseImageCopier latest = BaseImageCopier.findLatest(loop).orElse(null);
+      long version = latest == null ? 0 : latest.getPosition().version();
+      if (latest != null && version > current.position().version() && version <= endVersion) {
+        Path target = directory.getNewerImageDirectory(version);
+        directory.deleteNewerImagesExcept(List.of(current.imageDirectory(), target));
+        latest.copyImage(target);
+        directory.deleteNewerImagesExcept(List.of(target));
       }
     }
-    if (latest != null) {
-      copyImage(latest.getKey(), latest.getValue());
+  }
+
+  private static FileChannel openLockFile(Path file) throws IOException {
+    return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+  }
+
+  /** While the certifiers have no base backup, their log is complete. */
+  private Manifest copyBase() throws IOException {
+    Optional<BaseImageCopier> latest = BaseImageCopier.findLatest(loop);
+    if (latest.isPresent()) {
+      latest.get().copyImage(directory.getImageDirectory());
     }
+    LogPosition base = latest.map(BaseImageCopier::getPosition).orElse(LogPosition.START);
     ClusterConfig cluster = loop.getCluster();
     return new Manifest(
         cluster.clusterId(),
@@ -106,23 +114,6 @@ public final class BackupWriter {
         base,
         List.of(),
         Map.of());
-  }
-
-  private void copyImage(String nodeId, ImageManifest manifest) throws IOException {
-    ImageDirectory image = ImageDirectory.create(directory.getImageDirectory(), manifest);
-    ImageClient source = loop.connectForImages(nodeId);
-    try (WorkerThread worker = new WorkerThread("backup-files");
-        var ignored =
-            new ProgressReporter(
-                "Copying the base image from " + nodeId,
-                () -> ImageDownload.describeProgress(image))) {
-      DiskQueue disk = new DiskQueue(worker, loop.getReactor());
-      loop.runStep(
-          () ->
-              ImageDownload.copyBlocks(
-                      loop.getReactor(), disk, source, image, ImageDownload.Pace.UNLIMITED)
-                  .whenComplete((done, failure) -> source.close()));
-    }
   }
 
   private Manifest appendLog(Manifest earlier) {
@@ -138,9 +129,11 @@ public final class BackupWriter {
                 CompletableFuture.completedFuture(
                     loop.getCertifier().subscribe(earlier.end(), copy)));
     try (var ignored =
-        new ProgressReporter(
+        ProgressReporter.watchCount(
             "Copying the log after version " + earlier.end().version(),
-            () -> "at version " + copy.position.version() + " of " + copy.targetVersion)) {
+            "versions",
+            () -> copy.position.version(),
+            copy.targetVersion)) {
       while (!copy.completion.isDone()) {
         LogPosition previous = copy.position;
         Polling.waitForAll(STALL_TIMEOUT, List.of(copy.completion));

@@ -2,10 +2,12 @@ package io.lazyrep.cli.transfer;
 
 import java.io.File;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Prints the name of a long step at once, and its progress at intervals until it is closed. */
@@ -26,6 +28,33 @@ public final class ProgressReporter implements AutoCloseable {
         INTERVAL_SECONDS,
         INTERVAL_SECONDS,
         TimeUnit.SECONDS);
+  }
+
+  /** Reports how far {@code counter} is from {@code total}, and the time left at its mean rate. */
+  static ProgressReporter watchCount(String step, String unit, LongSupplier counter, long total) {
+    long startNanos = System.nanoTime();
+    long startCount = counter.getAsLong();
+    return new ProgressReporter(
+        step,
+        () -> {
+          long count = counter.getAsLong();
+          Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+          return count
+              + " of "
+              + total
+              + " "
+              + unit
+              + describeTimeLeft(count - startCount, total - count, elapsed);
+        });
+  }
+
+  /** Returns an empty text while there is no rate. */
+  static String describeTimeLeft(long doneCount, long remainingCount, Duration elapsed) {
+    if (doneCount <= 0 || remainingCount <= 0) {
+      return "";
+    }
+    long seconds = elapsed.multipliedBy(remainingCount).dividedBy(doneCount).toSeconds() + 1;
+    return ", about " + (seconds < 120 ? seconds + " s" : seconds / 60 + " min") + " left";
   }
 
   /** Reports the size of {@code directory} as the progress. */

@@ -144,7 +144,7 @@ class SkipVersionTest {
     BackupDirectory backup = new BackupDirectory(backupPath);
     BackupDirectory.Manifest manifest = backup.readManifest();
     List<CommittedWriteset> log = new ArrayList<>();
-    backup.readLog(manifest, manifest.end().version(), log::addAll);
+    backup.readLog(manifest, manifest.base(), manifest.end().version(), log::addAll);
     return log;
   }
 

@@ -1,0 +1,21 @@
+package io.lazyrep.cli.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ProgressReporterTest {
+  @ParameterizedTest
+  @CsvSource({
+    "100, 295, ', about 30 s left'",
+    "500000, 1000000000, ', about 333 min left'",
+    "0, 100, ''",
+    "100, 0, ''"
+  })
+  void estimatesTheTimeLeftAfterTenSeconds(long doneCount, long remainingCount, String expected) {
+    assertThat(ProgressReporter.describeTimeLeft(doneCount, remainingCount, Duration.ofSeconds(10)))
+        .isEqualTo(expected);
+  }
+}
