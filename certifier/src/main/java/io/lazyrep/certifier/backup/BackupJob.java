@@ -61,24 +61,63 @@ final class BackupJob {
    *     witness
    */
   CompletableFuture<ImageManifest> takeBackup(boolean isComparisonOptional) {
-    return ImageClient.collectOffers(reactor, replicaIds)
+    return collectOffers(isComparisonOptional)
         .thenCompose(
             offers -> {
-              // A replica that answers without serving can have failed on the other one's commit.
-              needsWitness = replicaIds.size() > 1 && (!isComparisonOptional || offers.size() > 1);
               ImageClient source = new ImageClient(reactor, selectSource(offers));
-              // The source retains its WAL while the connection is open.
-              Cancellable diskCheck =
-                  reactor.scheduleRepeating(DISK_CHECK_INTERVAL, () -> checkDisk(source));
-              return source
-                  .fetchManifest(new ImageRequest.Open(true))
-                  .thenCompose(manifest -> storeImage(source, manifest))
-                  .whenComplete(
-                      (manifest, failure) -> {
-                        diskCheck.cancel();
-                        source.close();
-                      });
+              return watchTransfer(
+                  source,
+                  source
+                      .fetchManifest(new ImageRequest.Open(true))
+                      .thenCompose(
+                          manifest ->
+                              storeImage(source, manifest.id(), store.createImage(manifest))));
             });
+  }
+
+  /**
+   * Like {@link #takeBackup}, but continues {@code partial} while its source still has that image
+   * open.
+   */
+  CompletableFuture<ImageManifest> resumeBackup(
+      ImageDirectory partial, boolean isComparisonOptional) {
+    String imageId = partial.getManifest().id();
+    return collectOffers(isComparisonOptional)
+        .thenCompose(
+            offers -> {
+              offers.values().removeIf(offer -> !offer.holdsImage(imageId));
+              if (offers.isEmpty()) {
+                throw new ImageTransferException(
+                    "no replica still has the image of the interrupted backup " + imageId);
+              }
+              LOG.info(
+                  "resuming backup {} at {}", imageId, ImageDownload.describeProgress(partial));
+              ImageClient source = new ImageClient(reactor, offers.keySet().iterator().next());
+              return watchTransfer(
+                  source, storeImage(source, imageId, CompletableFuture.completedFuture(partial)));
+            });
+  }
+
+  /** A replica that answers without serving can have failed on the other one's commit. */
+  private CompletableFuture<Map<String, ImageResponse.Offer>> collectOffers(
+      boolean isComparisonOptional) {
+    return ImageClient.collectOffers(reactor, replicaIds)
+        .thenApply(
+            offers -> {
+              needsWitness = replicaIds.size() > 1 && (!isComparisonOptional || offers.size() > 1);
+              return offers;
+            });
+  }
+
+  /** The source retains its WAL while the connection is open. */
+  private CompletableFuture<ImageManifest> watchTransfer(
+      ImageClient source, CompletableFuture<ImageManifest> transfer) {
+    Cancellable diskCheck = reactor.scheduleRepeating(DISK_CHECK_INTERVAL, () -> checkDisk(source));
+    return transfer.whenComplete(
+        (manifest, failure) -> {
+          diskCheck.cancel();
+          source.close();
+        });
   }
 
   /** The size of the engine's log is unknown at the start, and the Raft log shares the disk. */
@@ -106,12 +145,13 @@ final class BackupJob {
   }
 
   /** Closes the image on {@code source} in any outcome, so that it retains no WAL. */
-  private CompletableFuture<ImageManifest> storeImage(ImageClient source, ImageManifest manifest) {
+  private CompletableFuture<ImageManifest> storeImage(
+      ImageClient source, String imageId, CompletableFuture<ImageDirectory> target) {
     CompletableFuture<ImageManifest> transfer =
-        store.createImage(manifest).thenCompose(image -> copyImage(source, image));
+        target.thenCompose(image -> copyImage(source, image));
     Futures.continueOn(
         reactor, transfer, () -> copy.complete(transfer.join()), copy::completeExceptionally);
-    return copy.handle((copied, failure) -> new ImageRequest.Close(manifest.id()))
+    return copy.handle((copied, failure) -> new ImageRequest.Close(imageId))
         .thenCompose(source::call)
         .handle((closed, failure) -> copy.join());
   }

@@ -69,6 +69,7 @@ public final class BackupManager {
   private final BackupSchedule schedule;
   private final BackupSizeEstimate sizeEstimate;
   private boolean isJobRunning;
+  private boolean hasTriedResume;
   private boolean isReporting;
   private boolean isInspecting;
   private boolean isReportingHeap;
@@ -172,7 +173,7 @@ public final class BackupManager {
     hasLastFetchFailed &= Stream.of(backup, candidate).anyMatch(this::isMissing);
     updateOverdueState(view);
     isFailing = hasLastFetchFailed || isOverdue || (isDue && schedule.hasLastAttemptFailed());
-    if (isJobRunning) {
+    if (isJobRunning || tryResumeBackup(storage)) {
       return;
     }
     reconcileImages(view);
@@ -204,6 +205,25 @@ public final class BackupManager {
           "the base backup is overdue: the log has grown by two intervals; unless backups fail, raise {}",
           CertifierSettings.BACKUP_RATE_MB.key());
     }
+  }
+
+  /**
+   * Continues the backup that the previous process was taking, unless a logged one must be fetched.
+   */
+  private boolean tryResumeBackup(StorageState storage) {
+    boolean isFirstCall = !hasTriedResume;
+    hasTriedResume = true;
+    if (!isFirstCall || isMissing(storage.backup()) || isMissing(storage.candidate())) {
+      return false;
+    }
+    for (ImageDirectory image : store.listImages()) {
+      if (!image.isComplete() && !image.getManifest().isSeed()) {
+        runJob(
+            logBackup(createJob(0).resumeBackup(image, isComparisonOptional())), succeeded -> {});
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isMissing(@Nullable BackupInfo backup) {
@@ -392,20 +412,30 @@ public final class BackupManager {
             });
   }
 
-  /** Completes once the backup is logged, so that the leader no longer finds one due. */
   private CompletableFuture<?> takeBackup(int replicaRotation) {
+    return logBackup(createJob(replicaRotation).takeBackup(isComparisonOptional()));
+  }
+
+  private BackupJob createJob(int replicaRotation) {
     List<String> replicaIds = new ArrayList<>(listNodeIds(Role.REPLICA));
     Collections.rotate(replicaIds, -replicaRotation);
+    return new BackupJob(
+        reactor, store, disk, replicaIds, this::readCommittedVersion, selectPace());
+  }
+
+  private boolean isComparisonOptional() {
+    return schedule.isComparisonOptional(service.getView(), getLogRoomBytes());
+  }
+
+  /** Completes once the backup is logged, so that the leader no longer finds one due. */
+  private CompletableFuture<?> logBackup(CompletableFuture<ImageManifest> storedBackup) {
     ownBackup =
-        new BackupJob(reactor, store, disk, replicaIds, this::readCommittedVersion, selectPace())
-            .takeBackup(schedule.isComparisonOptional(service.getView(), getLogRoomBytes()))
-            .thenCompose(
-                manifest -> {
-                  LOG.info("stored backup {} at {}", manifest.id(), manifest.position());
-                  Command report = new Command.ReportBackup(nodeId, describeBackup(manifest));
-                  return this.<CommandResult>callLeader(
-                      callback -> client.submit(report, callback));
-                });
+        storedBackup.thenCompose(
+            manifest -> {
+              LOG.info("stored backup {} at {}", manifest.id(), manifest.position());
+              Command report = new Command.ReportBackup(nodeId, describeBackup(manifest));
+              return this.<CommandResult>callLeader(callback -> client.submit(report, callback));
+            });
     return ownBackup;
   }
 
