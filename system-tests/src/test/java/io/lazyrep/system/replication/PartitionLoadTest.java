@@ -12,6 +12,8 @@ import io.lazyrep.system.support.TestCluster;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -109,6 +111,30 @@ class PartitionLoadTest {
       cluster.execute("ALTER INDEX by_day RENAME TO by_date");
 
       assertThat(Sql.startStatement(writer, "COMMIT").join()).isEqualTo(commits ? "" : "40001");
+    }
+  }
+
+  /**
+   * The query for each load's keys waits for the load's own lock, on a connection that they share.
+   */
+  @Test
+  void commitsConcurrentLoadsOfTablesWithComputedKeys() throws SQLException {
+    List<String> tables = List.of("gates", "halls", "rows", "seats");
+    for (String table : tables) {
+      cluster.execute(
+          "CREATE TABLE %1$s (id int); CREATE UNIQUE INDEX ON %1$s (abs(id))".formatted(table));
+    }
+    List<Connection> loaders = new ArrayList<>();
+    for (String table : tables) {
+      loaders.add(startLoad(table));
+    }
+
+    List<CompletableFuture<String>> sqlStates =
+        loaders.stream().map(loader -> Sql.startStatement(loader, "COMMIT")).toList();
+
+    assertThat(sqlStates).map(CompletableFuture::join).containsOnly("");
+    for (Connection loader : loaders) {
+      loader.close();
     }
   }
 

@@ -32,6 +32,11 @@ public interface Borrower {
     return false;
   }
 
+  /** Whether the key connection can be waiting for it on its own behalf, which times out. */
+  default boolean isBuildingWithLocks() {
+    return false;
+  }
+
   /** Whether it ends at {@code postgres.max_transaction_age_ms}. */
   default boolean hasAgeLimit() {
     return true;

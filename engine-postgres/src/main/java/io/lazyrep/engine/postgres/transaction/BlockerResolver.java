@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 
 /** Aborts the local transactions whose locks the applier or a large transaction waits for. */
 public final class BlockerResolver {
@@ -112,8 +113,7 @@ public final class BlockerResolver {
       schedulePoll(busyTime);
       return;
     }
-    monitor
-        .findBlockers(processIds)
+    findBlockers(processIds)
         .thenAccept(
             blockers -> {
               blockerNanos.keySet().retainAll(blockers);
@@ -121,6 +121,29 @@ public final class BlockerResolver {
               blockers.forEach(processId -> resolveBlocker(processId, startNanos));
               schedulePoll(blockers.isEmpty() ? busyTime.dividedBy(2) : Duration.ofMillis(1));
             });
+  }
+
+  /** All builds share the key connection, and one that waits for its own lock ends by itself. */
+  private CompletableFuture<List<Integer>> findBlockers(List<Integer> processIds) {
+    int keyProcessId = database.getKeyProcessId();
+    if (!processIds.contains(keyProcessId)) {
+      return monitor.findBlockers(processIds);
+    }
+    return monitor
+        .findBlockers(processIds.stream().filter(id -> id != keyProcessId).toList())
+        .thenCombine(
+            monitor.findBlockers(List.of(keyProcessId)),
+            (blockers, keyBlockers) ->
+                Stream.concat(
+                        blockers.stream(),
+                        keyBlockers.stream().filter(id -> !isBuildingWithLocks(id)))
+                    .distinct()
+                    .toList());
+  }
+
+  private boolean isBuildingWithLocks(int processId) {
+    PooledBackend backend = pool.findBackend(processId);
+    return backend != null && backend.borrower != null && backend.borrower.isBuildingWithLocks();
   }
 
   private void onEarlyApply() {

@@ -359,6 +359,12 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
     }
   }
 
+  @Override
+  public boolean isBuildingWithLocks() {
+    TransactionFinisher finisher = hasBackend() ? getExecutor().getFinisher() : null;
+    return finisher != null && finisher.isBuildingWithLocks();
+  }
+
   private void cancelCommit(SqlError error) {
     TransactionFinisher finisher = getExecutor().getFinisher();
     if (finisher != null) {

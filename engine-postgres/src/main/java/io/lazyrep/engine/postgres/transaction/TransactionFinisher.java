@@ -53,6 +53,7 @@ final class TransactionFinisher {
   private @Nullable CompletableFuture<QueryResult> sessionProbe;
   private @Nullable Map<String, String> newSettings;
   private boolean isCommitRunning;
+  private boolean isBuildingWithLocks;
 
   /** Whether the held cursors or temporary objects have changed, until the cursors are stored. */
   private boolean mayHaveUnstoredCursors;
@@ -230,6 +231,7 @@ final class TransactionFinisher {
       Consumer<Throwable> blockedCallback,
       Consumer<@Nullable Writeset> resultCallback) {
     changes.setKeepsLocks(true);
+    isBuildingWithLocks = true;
     CompletableFuture<@Nullable Writeset> build = buildWriteset(changes);
     transaction.continueAfter(
         build.handle((writeset, failure) -> Optional.ofNullable(failure)),
@@ -239,9 +241,15 @@ final class TransactionFinisher {
             changes.setKeepsLocks(false);
             blockedCallback.accept(failure.orElseThrow());
           } else {
+            isBuildingWithLocks = false;
             transaction.continueAfter(build, resultCallback);
           }
         });
+  }
+
+  /** After a build that its own lock has blocked, this holds until the rollback. */
+  boolean isBuildingWithLocks() {
+    return isBuildingWithLocks;
   }
 
   private CompletableFuture<@Nullable Writeset> buildWriteset(CapturedChanges changes) {
