@@ -3,6 +3,7 @@ package io.lazyrep.dispatcher.replay;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.writeset.Definitions;
 import io.lazyrep.core.writeset.ReadLocks;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
@@ -197,6 +198,11 @@ public final class ConflictRecovery {
       if (ReadLocks.findTable(table) != null) {
         waits.addLeasedTables(List.of(table));
       }
+    }
+    if (retryPolicy.needsDefinitionsLease()
+        && batch.getStatements().stream()
+            .anyMatch(statement -> statement.kind() == StatementKind.DDL)) {
+      waits.addLeasedTables(List.of(Definitions.TABLE));
     }
     waits.renewStartDeadline();
     if (transaction.hasStarted()) {

@@ -26,6 +26,7 @@ public final class RetryPolicy {
   private static final int LARGE_WRITESET_KEYS = 64;
   private static final int LOSSES_BEFORE_LARGE_LEASE = 2;
 
+  private static final int LOSSES_BEFORE_DEFINITIONS_LEASE = 3;
   private static final int LOSSES_BEFORE_LEASE = 10;
   private static final long STARVATION_NANOS = 1_000_000_000;
 
@@ -90,6 +91,11 @@ public final class RetryPolicy {
     }
     return lossCount >= LOSSES_BEFORE_LEASE
         && cluster.getNanoTime() - startNanos >= STARVATION_NANOS;
+  }
+
+  /** Whether a schema change should stop the other schema changes. */
+  boolean needsDefinitionsLease() {
+    return lossCount >= LOSSES_BEFORE_DEFINITIONS_LEASE;
   }
 
   private static boolean isLarge(Writeset writeset) {

@@ -67,6 +67,10 @@ final class HomeEpoch {
     transactions.remove(transaction);
   }
 
+  boolean mayHaveRunningSchemaChange() {
+    return transactions.stream().anyMatch(LeasedTransaction::mayBeChangingSchema);
+  }
+
   List<LeasedTransaction> listPendingCommits() {
     return transactions.stream().filter(LeasedTransaction::isPending).toList();
   }

@@ -9,6 +9,7 @@ import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.InjectedFault;
+import io.lazyrep.core.writeset.Definitions;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.replica.engine.EngineTransaction;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class LeasedTransaction implements HomeContext {
   /** The writers of a busy table wait for its lease, so the holder may be idle only this long. */
   static final Duration BUSY_IDLE_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration SCHEMA_DRAIN_TIMEOUT = Duration.ofMillis(1500);
 
   /** The attempt. */
   public interface Listener {
@@ -171,12 +174,28 @@ public final class LeasedTransaction implements HomeContext {
   }
 
   private Cancellable awaitWriterDrains(HomeRequest request, Runnable task) {
-    if (request.writerTimeoutNanos() <= 0 || transaction != null) {
+    TableSet tables = request.leasedTables();
+    boolean drainsSchemaChanges = tables.names().contains(Definitions.TABLE);
+    if (transaction != null || (!drainsSchemaChanges && request.writerTimeoutNanos() <= 0)) {
       return getGate().awaitDrains(startNanos, request.accessedTables(), task);
     }
+    HomeEpoch current = getCurrentEpoch();
     WriterDrain drain =
-        new WriterDrain(
-            services, getGate(), request.leasedTables(), request.writerTimeoutNanos(), task);
+        drainsSchemaChanges
+            ? new WriterDrain(
+                services,
+                getGate(),
+                TableSet.ALL,
+                () -> CompletableFuture.completedFuture(current.mayHaveRunningSchemaChange()),
+                SCHEMA_DRAIN_TIMEOUT.toNanos(),
+                task)
+            : new WriterDrain(
+                services,
+                getGate(),
+                tables,
+                () -> services.hasWriters().apply(tables),
+                request.writerTimeoutNanos(),
+                task);
     registrations.add(drain);
     drain.poll();
     return drain;
@@ -332,6 +351,11 @@ public final class LeasedTransaction implements HomeContext {
     registrations.clear();
     ended.forEach(Cancellable::cancel);
     verification.complete(null);
+  }
+
+  /** Whether it runs a request with unknown tables, or commits a schema change. */
+  boolean mayBeChangingSchema() {
+    return footprint.isAll() || (commit != null && commit.writeset().changesSchema());
   }
 
   boolean isPending() {

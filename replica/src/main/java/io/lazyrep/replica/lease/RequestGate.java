@@ -74,14 +74,15 @@ final class RequestGate {
 
   /**
    * Runs {@code task} after the drains of {@code footprint} that precede {@code attemptStartNanos}.
-   * An older attempt may be a writer that they wait for, and unknown tables are rarely theirs.
+   * An older attempt may be a writer that they wait for, and unknown tables are rarely theirs. A
+   * drain of all tables is for schema changes, so it stops only requests with unknown tables.
    */
   Cancellable awaitDrains(long attemptStartNanos, TableSet footprint, Runnable task) {
     List<Entry> awaited = new ArrayList<>(0);
     drainStartNanos.forEach(
         (drain, startNanos) -> {
           if (attemptStartNanos - startNanos > 0
-              && !footprint.isAll()
+              && footprint.isAll() == drain.tables.isAll()
               && drain.tables.overlaps(footprint)) {
             awaited.add(drain);
           }

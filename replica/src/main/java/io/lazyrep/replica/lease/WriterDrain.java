@@ -3,11 +3,14 @@ package io.lazyrep.replica.lease;
 import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Cancellable;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Lets the home's own writers of some tables finish before a migration takes its snapshot. That
- * precedes its table locks, so it would lose to each writer that it waited for. Like {@link
- * TableDrains}, it only prevents aborts. See journal/migrations-under-the-lease.md.
+ * precedes its table locks, so it would lose to each writer that it waited for. It does the same
+ * with other schema changes for one that keeps losing to them. Like {@link TableDrains}, it only
+ * prevents aborts. See journal/migrations-under-the-lease.md.
  */
 final class WriterDrain implements Cancellable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
@@ -16,18 +19,26 @@ final class WriterDrain implements Cancellable {
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(1);
 
   private final HomeServices services;
-  private final TableSet tables;
+  private final Supplier<CompletableFuture<Boolean>> hasWriters;
   private final long deadlineNanos;
   private final Runnable task;
   private final Cancellable gateEntry;
   private Cancellable timer = () -> {};
   private boolean isCancelled;
 
-  /** {@code task} runs once {@code tables} have no writer, or after {@code timeoutNanos}. */
+  /**
+   * {@code task} runs once {@code hasWriters} gives false for {@code tables}, or after {@code
+   * timeoutNanos}.
+   */
   WriterDrain(
-      HomeServices services, RequestGate gate, TableSet tables, long timeoutNanos, Runnable task) {
+      HomeServices services,
+      RequestGate gate,
+      TableSet tables,
+      Supplier<CompletableFuture<Boolean>> hasWriters,
+      long timeoutNanos,
+      Runnable task) {
     this.services = services;
-    this.tables = tables;
+    this.hasWriters = hasWriters;
     this.task = task;
     long nowNanos = services.scheduler().getNanoTime();
     deadlineNanos = nowNanos + timeoutNanos;
@@ -35,19 +46,18 @@ final class WriterDrain implements Cancellable {
   }
 
   void poll() {
-    services
-        .hasWriters()
-        .apply(tables)
+    hasWriters
+        .get()
         .whenComplete(
-            (hasWriters, failure) ->
-                services.scheduler().execute(() -> onPolled(failure == null && hasWriters)));
+            (isWritten, failure) ->
+                services.scheduler().execute(() -> onPolled(failure == null && isWritten)));
   }
 
-  private void onPolled(boolean hasWriters) {
+  private void onPolled(boolean isWritten) {
     if (isCancelled) {
       return;
     }
-    if (hasWriters && services.scheduler().getNanoTime() - deadlineNanos < 0) {
+    if (isWritten && services.scheduler().getNanoTime() - deadlineNanos < 0) {
       timer = services.scheduler().schedule(POLL_INTERVAL, this::poll);
     } else {
       timer = services.scheduler().schedule(LOCK_TIMEOUT, gateEntry::cancel);

@@ -142,6 +142,31 @@ class MigrationUnderLoadTest {
     }
   }
 
+  /** Each of these conflicts with every concurrent schema change. */
+  @Test
+  void schemaChangeCommitsBesideAStreamOfOthers() throws Exception {
+    TestCluster cluster = CLUSTER.get();
+    cluster.execute("CREATE TABLE notes (id int, rank int); CREATE INDEX ON notes (id)");
+    Transactions.runConcurrently(
+        WRITER_COUNT + 1,
+        clientIndex -> {
+          try (Connection connection = Transactions.connectClient(cluster, clientIndex)) {
+            if (clientIndex == WRITER_COUNT) {
+              Sql.execute(connection, "CREATE INDEX ON notes (id)");
+              Sql.execute(connection, "CREATE STATISTICS ranks ON id, rank FROM notes");
+              Sql.execute(connection, "CREATE FUNCTION get_one() RETURNS int RETURN 1");
+              return null;
+            }
+            for (int count = 0; !isFinished.get(); count++) {
+              Sql.execute(connection, "CREATE TABLE load_%d_%d ()".formatted(clientIndex, count));
+            }
+            return null;
+          } finally {
+            isFinished.set(true);
+          }
+        });
+  }
+
   private void runMigrations(TestCluster cluster, Connection connection) throws SQLException {
     for (String migration : MIGRATIONS) {
       waitForDeposits(cluster);
