@@ -115,10 +115,14 @@ public final class LeasePlacement implements HomePlacement {
         && cluster.getNanoTime() - batchStartNanos < MAX_BRIEF_LEASE_WAIT_NANOS) {
       return Requirement.LEASE_RELEASE;
     }
-    if ((current.needsHome() || followsLease(current)) && startHandover(options.canMove())) {
+    Need batchNeed = findNeed(batch, options.canMove());
+    // A reader with a fixed replica stays there without the lease.
+    boolean staysAway = batchNeed == Need.NONE && session.findFixedReplica() != null;
+    if ((current.needsHome() || followsLease(current))
+        && !staysAway
+        && startHandover(options.canMove())) {
       return Requirement.HOME;
     }
-    Need batchNeed = findNeed(batch, options.canMove());
     need = batchNeed.compareTo(need) > 0 ? batchNeed : need;
     if (!needsHome()) {
       if (finish && !options.hasBarrier() && locks.mayHaveMissedGrant()) {
@@ -451,7 +455,11 @@ public final class LeasePlacement implements HomePlacement {
       // Elsewhere a drain would abort a long COPY, which cannot move.
       boolean isLoad =
           home != null && batch.getStatements().stream().anyMatch(ParsedStatement::readsClientData);
-      return followsLease(current) ? Need.REQUIRED : isFree || isLoad ? Need.PRECAUTION : Need.NONE;
+      // The next home can be another replica than the session's own.
+      boolean mayMove = fixed == null || leases.findVerifiedHome() == fixed;
+      return followsLease(current)
+          ? Need.REQUIRED
+          : mayMove && (isFree || isLoad) ? Need.PRECAUTION : Need.NONE;
     }
     // One that the drain waits for ends sooner where it is.
     boolean shouldMove =
