@@ -72,6 +72,9 @@ final class ReplicaPair implements BeforeAllCallback, BeforeEachCallback, AfterA
       ErrorFields notice = ErrorFields.read(message.slice().skipBytes(WireFormat.HEADER_BYTES));
       if (TransactionCalls.isCall(notice) && notice.getMessage().startsWith("native_lease ")) {
         writeReply(notice, "0 100");
+      } else if (TransactionCalls.isCall(notice)
+          && notice.getMessage().equals("native_sequences")) {
+        writeReply(notice, "");
       } else if (TransactionCalls.isCall(notice) && notice.getMessage().startsWith("object_ids ")) {
         long count = Long.parseLong(notice.getMessage().split(" ", 2)[1]);
         writeReply(notice, Long.toString(NEXT_OBJECT_ID.getAndAdd(count)));
