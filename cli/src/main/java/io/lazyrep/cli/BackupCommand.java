@@ -48,6 +48,7 @@ final class BackupCommand implements Callable<Integer> {
           backup.readTimes().describeRange(manifest.getFirstVersion(), manifest.end().version()));
       requireNoApplyFailure(cluster, manifest);
       writer.adoptNewerBase(manifest);
+      writer.requireUpgradedBase(manifest);
     }
     return 0;
   }

@@ -93,6 +93,22 @@ public final class BackupWriter {
     }
   }
 
+  /** Throws if a restore of the last version would replay a writeset of formats 1 to 4. */
+  public void requireUpgradedBase(Manifest manifest) throws IOException {
+    long upgradeVersion = fetchCounters().getOrDefault(BackupCounters.UPGRADE_VERSION, 0L);
+    if (directory.selectBase(manifest, Long.MAX_VALUE).position().version() < upgradeVersion) {
+      throw new CommandException(
+          "%s may not restore, because it needs the log from before the upgrade, up to version %d; run backup again once the certifiers have stored the base backup that is now due"
+              .formatted(directory.path(), upgradeVersion));
+    }
+  }
+
+  private Map<String, Long> fetchCounters() {
+    CommandResult result =
+        BlockingReactor.waitForResult(loop.submitCommand(new Command.ReadCounters()));
+    return ((CommandResult.Counters) result).values();
+  }
+
   private static FileChannel openLockFile(Path file) throws IOException {
     return FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
   }
@@ -149,13 +165,11 @@ public final class BackupWriter {
       loop.getReactor().execute(subscription::cancel);
     }
     // Read after the log, so that they include every value that a copied writeset has drawn.
-    var counters =
-        (CommandResult.Counters)
-            BlockingReactor.waitForResult(loop.submitCommand(new Command.ReadCounters()));
-    requireRestorable(earlier, counters.values());
+    Map<String, Long> counters = fetchCounters();
+    requireRestorable(earlier, counters);
     // An earlier version of this backup can need a counter that has since been dropped.
     Map<String, Long> allCounters = new LinkedHashMap<>(earlier.counters());
-    allCounters.putAll(counters.values());
+    allCounters.putAll(counters);
     allCounters.keySet().removeAll(BackupCounters.NAMES);
     return new Manifest(
         earlier.clusterId(),
