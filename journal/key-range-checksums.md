@@ -27,10 +27,15 @@ pages at random.
 `import`, `restore` and the cutover compare with a staging engine at one version, so they read whole tables, in parallel ranges of pages
 under one exported snapshot. Their checksums are unchanged.
 
+## One run
+
+`verify` compared a table of 370 MB (2 million rows) on two replicas beside one writer, on four cores that other tests shared. It took
+16 s in five rounds, of which the search for unindexed rows needed about three. The oldest snapshot in samples of one replica, every 100 ms, was 3.0 s old.
+
 ## What remains
 
 - A large table without a primary key of listed built-in types is read under one snapshot, in parallel.
-- Each round opens a connection while apply waits. Its effect on latency is not measured, and neither is the speed of any of this.
+- Each round opens a connection while apply waits. Its effect on latency is not measured, and no speed was compared with the former scan.
 
 ## Tests
 
