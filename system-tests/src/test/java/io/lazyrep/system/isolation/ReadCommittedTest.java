@@ -61,8 +61,10 @@ class ReadCommittedTest {
     executeEach(
         owner,
         "DROP SCHEMA IF EXISTS public, tenant CASCADE; CREATE SCHEMA public",
-        "CREATE TABLE visits (id int)");
-    homeId = Sql.queryValue(owner, "SHOW lazyrep.last_replica");
+        "CREATE TABLE visits (id int); CREATE TABLE latch (id int)");
+    // An unused home would move to the replica of a transaction that needs it.
+    executeEach(owner, BEGIN, "INSERT INTO latch VALUES (1)");
+    homeId = cluster.getStatus().lease().homeId();
     remoteId = homeId.equals("replica-1") ? "replica-2" : "replica-1";
     local = connectTo(homeId);
     otherLocal = connectTo(homeId);
