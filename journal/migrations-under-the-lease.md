@@ -23,6 +23,8 @@ Only the last was built.
 | Tell a validation's locks from a query's | It does not help a backfill. |
 | **Drain the home too** (`WriterDrain`) | Later attempts wait at the gate, until the server shows no writer of the tables. |
 
+With it, all 20 blocks committed, in 0.2 to 0.6 s, and no writer got an error. Each figure is from one run on four shared cores.
+
 No deadlock search sees that wait, so it ends after 1.5 s, or with `lock_timeout`. Behind a longer writer the migration still gets
 `40001`, unless it starts with `LOCK TABLE` or runs at `READ COMMITTED`. A request with unknown tables passes the drain, because
 the workers of `pg_restore` would otherwise wait for each other's `TRUNCATE`.

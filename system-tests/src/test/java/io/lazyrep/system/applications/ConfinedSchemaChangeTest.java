@@ -54,9 +54,10 @@ class ConfinedSchemaChangeTest {
   void openSessions() throws SQLException {
     first = openSession(1, "");
     if (queryValue(first, "SELECT to_regtype('amount') IS NULL").equals("t")) {
-      execute(
-          first,
-          "CREATE SCHEMA early; CREATE TYPE mood AS ENUM ('sad'); CREATE DOMAIN amount AS int");
+      execute(first, "CREATE SCHEMA early; CREATE DOMAIN amount AS int");
+    }
+    if (queryValue(first, "SELECT to_regtype('mood') IS NULL").equals("t")) {
+      execute(first, "CREATE TYPE mood AS ENUM ('sad')");
     }
     execute(
         first,
@@ -305,6 +306,9 @@ class ConfinedSchemaChangeTest {
           """)
   void abortsOnlyWritersWhoseRowsItInvalidates(String write, String change, boolean commits)
       throws Exception {
+    // The lease of an earlier test would send the writer home, where the change can wait for it.
+    getCluster()
+        .waitUntil("no table is leased", () -> getCluster().getStatus().lease().tables().isEmpty());
     execute(second, "BEGIN");
     // A transaction that reveals its id is never replayed.
     execute(second, "SELECT lazyrep.transaction_id()");
