@@ -69,6 +69,15 @@ Its proof of failure took two attempts. Without the wait for the applied grant (
 successor with held apply showed nothing. The test now accepts old epochs instead. That needs the dispatchers killed, because a
 dispatcher resolves its pending commits as aborted when it gives the home up, which also protects against this fault.
 
+## Takeovers without a failure
+
+`MemoryBudgetTest` sends 12 statements of 20 MB. With the lease it reached epoch 175 and never succeeded. An event loop spent over
+1 s on them, took its own pause for the home's silence, named a successor, and planned the statements again. Under claims that had
+cost only a hint; now it aborts every lock holder. A loop therefore counts silence only up to the ticks of 100 ms that it has run.
+
+`PausedDispatcherTest` passed without the fix twice. After a plain pause all replicas look silent, so there is no successor. The
+fault needs another replica's socket to be read before the home's.
+
 ## The embedded engine
 
 It has no row locks to wait for, so all its writesets stay certified, and I expected the lease to matter only for progress.
