@@ -109,6 +109,16 @@ class EmbeddedLeaseTest {
   }
 
   @Test
+  void aReplayDoesNotHideThatARowLockHasExcludedNobody() throws SQLException {
+    cluster.execute("INSERT INTO shows VALUES (1)");
+    try (Connection holder = cluster.connect(1)) {
+      execute(holder, "BEGIN; SELECT id FROM shows WHERE id = 1 FOR UPDATE");
+      cluster.execute("SELECT id FROM shows WHERE id = 1 FOR UPDATE");
+      Sql.assertFails(holder, "COMMIT", "40001");
+    }
+  }
+
+  @Test
   void aLockHolderAndASellerThatHasOnlyReadItsTableDoNotBothCommit() throws SQLException {
     try (Connection holder = cluster.connect(1);
         Connection seller = cluster.connect(2)) {
