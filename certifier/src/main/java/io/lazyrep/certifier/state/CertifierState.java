@@ -139,7 +139,7 @@ public final class CertifierState {
       var grant = new LockTable.Grant(lock.name(), lock.session(), lock.shared());
       return new CommandResult.Value(
           locks.tryLock(clientId, requestId, grant)
-              ? findProtectedVersion(lock)
+              ? lockCommits.getVersion(lock.name(), lock.shared())
               : locks.isInCycle(grant) ? CertifierClient.LOCK_CYCLE : CertifierClient.LOCK_BUSY);
     } else if (command instanceof Command.ReserveBlock block) {
       return new CommandResult.Value(counters.reserveBlock(block));
@@ -259,16 +259,6 @@ public final class CertifierState {
     return newPosition;
   }
 
-  /** Returns the version that the snapshot of the lock's new holder should include. */
-  private long findProtectedVersion(Command.Lock lock) {
-    if (lock.name() instanceof LockName.QualifiedFence fence) {
-      return conflicts.findQualifiedAccessVersion(fence.table());
-    }
-    return lock.name() instanceof LockName.Fence fence
-        ? conflicts.findAccessVersion(fence.unqualifiedTable())
-        : lockCommits.getVersion(lock.name(), lock.shared());
-  }
-
   private CommandResult createResult(Verdict verdict) {
     return new CommandResult.Decided(verdict, position.version());
   }
@@ -314,7 +304,7 @@ public final class CertifierState {
       }
     }
     for (TableAccess access : command.writeset().tables()) {
-      // The owner of such a fence waits for the locks of a large transaction.
+      // Only logs of formats 1 to 4 have fences, which exempt large transactions.
       if (largeId == null && locks.isFenced(access.table(), command.session())) {
         return createAbort(Cause.FENCED, access.table());
       }

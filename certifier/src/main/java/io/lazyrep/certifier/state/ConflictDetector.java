@@ -165,24 +165,6 @@ final class ConflictDetector {
     }
   }
 
-  /** Returns the last version that accessed a table of this name in any schema, or 0. */
-  long findAccessVersion(String unqualifiedTable) {
-    String suffix = "." + unqualifiedTable;
-    long version = 0;
-    for (Map.Entry<String, TableVersions> entry : tables.entrySet()) {
-      if (entry.getKey().endsWith(suffix)) {
-        version = Math.max(version, entry.getValue().access());
-      }
-    }
-    return version;
-  }
-
-  /** Returns the last version that accessed the table {@code schema.name}, or 0. */
-  long findQualifiedAccessVersion(String table) {
-    TableVersions versions = tables.get(table);
-    return versions == null ? 0 : versions.access();
-  }
-
   TableVersions getVersions(String table) {
     TableVersions versions = tables.get(table);
     return versions != null ? versions : new TableVersions(prunedVersion, 0, prunedVersion);

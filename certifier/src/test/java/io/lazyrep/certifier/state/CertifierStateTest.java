@@ -273,8 +273,6 @@ class CertifierStateTest {
         .isEqualTo(new CommandResult.Value(0));
     assertThat(apply(new Command.Lock(OTHER_SESSION, name, false)))
         .isEqualTo(new CommandResult.Value(1));
-    assertThat(apply(new Command.Lock(SESSION, new LockName.Fence("t"), false)))
-        .isEqualTo(new CommandResult.Value(1));
   }
 
   @Test
