@@ -52,8 +52,18 @@ public final class TableLookup {
         UNION
         SELECT refobjid FROM locked JOIN pg_class v USING (oid) JOIN pg_rewrite r ON ev_class = v.oid
           JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = r.oid
-        WHERE v.relkind = 'v' AND ev_type = '1' AND refclassid = 'pg_class'::regclass)
-      SELECT nspname || '.' || relname FROM locked JOIN pg_class USING (oid) JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE v.relkind = 'v' AND ev_type = '1' AND refclassid = 'pg_class'::regclass),
+      -- A draw takes no lock, so the lock of a sequence must stop the writers that use it by default.
+      sequences AS (SELECT oid FROM locked JOIN pg_class USING (oid) WHERE relkind = 'S'),
+      stopped AS (
+        TABLE locked
+        UNION
+        SELECT refobjid FROM sequences s JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = s.oid
+        WHERE refclassid = 'pg_class'::regclass AND deptype = 'i'
+        UNION
+        SELECT adrelid FROM sequences s JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = s.oid
+          JOIN pg_attrdef d ON classid = 'pg_attrdef'::regclass AND d.oid = objid)
+      SELECT nspname || '.' || relname FROM stopped JOIN pg_class USING (oid) JOIN pg_namespace n ON n.oid = relnamespace
       """;
 
   private TableLookup() {}
