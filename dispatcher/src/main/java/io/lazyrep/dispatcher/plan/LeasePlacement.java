@@ -66,6 +66,7 @@ public final class LeasePlacement implements HomePlacement {
   private long batchStartNanos;
   private long analysisVersion;
   private boolean hasLockingClause;
+  private boolean hasOneStatement;
   private boolean hasExplicitLocks;
 
   /** Whether the current batch asks for a lock itself. */
@@ -199,12 +200,18 @@ public final class LeasePlacement implements HomePlacement {
     }
     if (needsHome()) {
       // Only an attempt that starts under the lease takes its snapshot after LOCK TABLE.
-      boolean cannotJoin =
-          open.isReadCommitted()
-              || (canMove.getAsBoolean() && transaction.history.isBeforeSnapshot());
+      boolean cannotJoin = open.isReadCommitted() || canRestart(canMove);
       return !open.isUnderLease() && (cannotJoin || open.getReplica() != findReplica());
     }
     return followsPrediction(batch, open, canMove);
+  }
+
+  /** Before its snapshot, even a pinned session can start a new attempt on its own replica. */
+  private boolean canRestart(BooleanSupplier canMove) {
+    return transaction.history.isBeforeSnapshot()
+        && (session.getPinnedReplica() != null
+            ? !transaction.history.hasTableLocks()
+            : canMove.getAsBoolean());
   }
 
   /**
@@ -348,7 +355,12 @@ public final class LeasePlacement implements HomePlacement {
   /** Follows the end of each batch, before the client gets its result. */
   public void recordBatchEnd(boolean finish) {
     earlier = earlier.merge(current);
-    hasExplicitLocks |= locksExplicitly;
+    // The failure of a statement releases its locks.
+    hasExplicitLocks |=
+        locksExplicitly
+            && !(hasOneStatement
+                && transaction.hasStarted()
+                && transaction.getAttempt().hasFailedRun());
     handoverTarget = null;
     current = BatchPlan.EMPTY;
     added = BatchPlan.EMPTY;
@@ -369,6 +381,7 @@ public final class LeasePlacement implements HomePlacement {
   private BatchPlan planBatch(Batch batch, boolean finish) {
     analysisVersion = cluster.versions().getCommittedVersion();
     hasLockingClause = batch.locksRows();
+    hasOneStatement = batch.findOnlyExecution() != null;
     locksExplicitly = hasLockingClause || indirectLocks.locksRows();
     int resolvedCount = indirectLocks.countResolvedStatements(batch);
     List<BatchPlanner.StatementFacts> statements = new ArrayList<>(batch.getStatementCount());
@@ -440,6 +453,8 @@ public final class LeasePlacement implements HomePlacement {
       boolean isCertain =
           !current.leasedTables().isEmpty()
               || locksLeasedTable()
+              // A revealed id prevents a second run.
+              || (transaction.getRevealedId() != null && followsLease(current))
               || (current.needsHome() && !transaction.runsAtReadCommitted());
       return isCertain ? Need.REQUIRED : Need.NONE;
     } else if (current.needsHome()) {

@@ -30,6 +30,8 @@ class LeaseRoutingTest {
   private static final String LOCK_STOCK = "SELECT sold FROM stock WHERE id = 1 FOR UPDATE";
   private static final String SELL = "UPDATE stock SET sold = sold + 1 WHERE id = 1";
   private static final String READ_STOCK = "SELECT sold FROM stock WHERE id = 1";
+  private static final String REQUIRE_LOCK_WAITER =
+      "SELECT 1 / count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
   private static final int SALE_COUNT = 20;
 
   private final TestCluster cluster = CLUSTERS.get(EngineKind.POSTGRES);
@@ -124,19 +126,40 @@ class LeaseRoutingTest {
     cluster.execute("DROP TABLE items CASCADE");
   }
 
-  @Test
-  void aTableLockPrecedesTheSnapshot() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"ROLLBACK; BEGIN", "ROLLBACK TO attempt"})
+  void aTableLockPrecedesTheSnapshot(String recovery) throws Exception {
     executeEach(first, "BEGIN", "LOCK TABLE stock", SELL);
-    Sql.execute(second, "BEGIN");
+    executeEach(second, "BEGIN", "SAVEPOINT attempt");
     Sql.assertFails(second, "LOCK TABLE stock NOWAIT", "55P03");
-    executeEach(second, "ROLLBACK", "BEGIN");
-    CompletableFuture<String> waiter = Sql.startStatement(second, "LOCK TABLE stock");
+    Sql.execute(second, recovery);
 
-    Sql.execute(first, "COMMIT");
+    lockStockAfterFirstSession();
 
-    assertThat(waiter.get()).isEmpty();
+    assertThat(Sql.queryValue(second, READ_STOCK)).isEqualTo("1");
     executeEach(second, SELL, "COMMIT");
     assertThat(Sql.queryValue(first, READ_STOCK)).isEqualTo("2");
+  }
+
+  @Test
+  void aTransactionThatOnlyLocksATableCommitsAfterAWait() throws Exception {
+    executeEach(first, "BEGIN", "LOCK TABLE stock", SELL);
+    Sql.execute(second, "BEGIN");
+
+    lockStockAfterFirstSession();
+
+    assertThat(Sql.startStatement(second, "COMMIT").get()).isEmpty();
+  }
+
+  private void lockStockAfterFirstSession() throws Exception {
+    CompletableFuture<String> waiter = Sql.startStatement(second, "LOCK TABLE stock");
+    try (Connection observer = cluster.connect()) {
+      cluster.waitUntil(
+          "the second session waits for the lock",
+          () -> Sql.startStatement(observer, REQUIRE_LOCK_WAITER).join().isEmpty());
+    }
+    Sql.execute(first, "COMMIT");
+    assertThat(waiter.get()).isEmpty();
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -125,10 +126,29 @@ class SingleClientTest {
     sellAndCommit();
   }
 
-  private void beginAwayFromHome(List<String> statements) throws SQLException {
+  @Test
+  void writesALeasedTableInARoutineAfterItHasReadItsId() throws SQLException {
+    leaseOnlyStock();
+    selectOtherReplica();
+    executeEach(
+        List.of(
+            "BEGIN",
+            "SELECT lazyrep.transaction_id()",
+            "SELECT run_statement('" + SELL + "')",
+            "COMMIT"));
+    assertThat(Sql.queryValue(client, "SELECT sold FROM stock")).isEqualTo("1");
+  }
+
+  /** Selects a replica that is not the home, and returns its id. */
+  private String selectOtherReplica() throws SQLException {
     String replicaId =
         cluster.getStatus().lease().homeId().equals("replica-1") ? "replica-2" : "replica-1";
     Sql.execute(client, "SET lazyrep.replica = '" + replicaId + "'");
+    return replicaId;
+  }
+
+  private void beginAwayFromHome(List<String> statements) throws SQLException {
+    String replicaId = selectOtherReplica();
     Sql.execute(client, "BEGIN");
     executeEach(statements);
     assertThat(Sql.queryValue(client, "SHOW lazyrep.last_replica")).isEqualTo(replicaId);

@@ -442,7 +442,8 @@ public final class OperationWriter {
       if (effects.hasSessionEffects()) {
         effects.getSettingTracker().writeDeferredRecords();
       }
-      savepoints.writeNextNumber(createHiddenHandler(index));
+      savepoints.writeNextNumber(
+          createHiddenHandler(index), snapshotGuard != null && !snapshotGuard.hasSentQuery());
     } else if (profile != null
         && profile.settingChange() != null
         && profile.settingChange().name().equals(SettingChange.ALL)) {
@@ -548,7 +549,7 @@ public final class OperationWriter {
   /** Must directly precede the {@code SAVEPOINT} of a {@link RunSavepoint}. */
   void beforeHiddenSavepoint() {
     effects.getTrace().stop();
-    savepoints.writeNextNumber(createHiddenHandler(0));
+    savepoints.writeNextNumber(createHiddenHandler(0), false);
   }
 
   /** Must directly follow the {@code ROLLBACK TO} of a {@link RunSavepoint}. */

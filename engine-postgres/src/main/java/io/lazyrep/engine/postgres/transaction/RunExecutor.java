@@ -150,6 +150,9 @@ final class RunExecutor implements ReplyCollector.Listener {
     Run run = transaction.getRun();
     int operationCount = run.operations().size();
     if (run.finishes() && !transaction.isMaintenance()) {
+      if (snapshotGuard != null) {
+        snapshotGuard.beforeFinish();
+      }
       finisher =
           new TransactionFinisher(
               transaction, services, start, backend, writer, this::getSnapshotVersion);

@@ -14,8 +14,7 @@ import java.util.function.IntConsumer;
 final class SavepointNumbers {
   private static final String STORE_NUMBER =
       "SELECT pg_catalog.lazyrep_set_config('lazyrep_internal.savepoint_number', $1, true)";
-  private static final String READ_NUMBER =
-      "SELECT pg_catalog.current_setting('lazyrep_internal.savepoint_number')";
+  private static final String READ_NUMBER = "SHOW lazyrep_internal.savepoint_number";
 
   private record NumberReader(ReplyHandler next, IntConsumer consumer) implements ReplyFilter {
     @Override
@@ -38,9 +37,18 @@ final class SavepointNumbers {
     return lastNumber;
   }
 
-  /** Must directly precede the Execute of a {@code SAVEPOINT}. */
-  void writeNextNumber(ReplyHandler errorHandler) {
-    connection.writeInternalStatement(STORE_NUMBER, errorHandler, Integer.toString(++lastNumber));
+  /**
+   * Must directly precede the Execute of a {@code SAVEPOINT}. If it {@code precedesSnapshot}, it
+   * takes none, so that a later {@code LOCK TABLE} does too. That costs a Parse for each number.
+   */
+  void writeNextNumber(ReplyHandler errorHandler, boolean precedesSnapshot) {
+    lastNumber++;
+    if (precedesSnapshot) {
+      connection.writeInternalStatement(
+          "SET LOCAL lazyrep_internal.savepoint_number = " + lastNumber, errorHandler);
+    } else {
+      connection.writeInternalStatement(STORE_NUMBER, errorHandler, Integer.toString(lastNumber));
+    }
   }
 
   /**

@@ -107,18 +107,34 @@ public final class SnapshotGuard implements SnapshotGate.CheckListener {
     }
     protectStatements(
         hasOnlyShortQueries(entries), replies.createHandler(index, ReplyCollector.Filter.NONE));
-    LongConsumer listener = versionListener;
-    if (listener != null && mayHaveWaited && connection.getTransactionStatus() != 'E') {
-      connection
-          .enqueue("SELECT lazyrep_internal.read_snapshot_version()")
-          .thenAccept(result -> listener.accept(result.getOnlyRow().getLong(0)));
-    }
+    readVersionAfterWait();
     if (isRepeatable()) {
       commitDelay.cancel();
     } else if (state == State.CHECKING) {
       // The commits wait for this reply.
       connection.writeWithoutReply(FrontendMessages::writeFlush);
     }
+  }
+
+  /** A transaction that has only locked tables must not conflict with their previous holders. */
+  void beforeFinish() {
+    if (!hasSentQuery) {
+      readVersionAfterWait();
+    }
+  }
+
+  private void readVersionAfterWait() {
+    LongConsumer listener = versionListener;
+    if (listener != null && mayHaveWaited && connection.getTransactionStatus() != 'E') {
+      connection
+          .enqueue("SELECT lazyrep_internal.read_snapshot_version()")
+          .thenAccept(result -> listener.accept(result.getOnlyRow().getLong(0)));
+    }
+  }
+
+  /** Whether a statement of the client has needed a snapshot. */
+  boolean hasSentQuery() {
+    return hasSentQuery;
   }
 
   /**
