@@ -66,7 +66,24 @@ operator classes, whose cache is never invalidated.
 Without locks, autovacuum stored statistics under an old id, which a test found. A start therefore ends the workers after that commit.
 
 An [earlier attempt](bug-object-ids-differ.md#failed-attempts) included all types, and failed because stored arrays and composite values hold their ids.
-This one changes no stored value, and so omits those types, and enum values. Routines and roles were not attempted.
+This one changes no stored value, and so omits those types, and enum values.
+
+Routines, operators, roles and most enums were added later. Each has references that no foreign key of the catalogs lists:
+
+| kind | other references | omitted, by reasoning |
+|---|---|---|
+| Routines and operators | Fields of stored expressions | Those of operator classes and ranges, whose caches are never invalidated |
+| Enums | The header of each array in `pg_statistic` and `attmissingval`, which is patched. Extended statistics, which are deleted. | Those under an array column, a domain or a range |
+| Roles | Each `aclitem`, `pg_shdepend`, and the agent's keys and functions | All, beside an attached server: a local role can have sessions there |
+
+A derived id is used again when an old log drops an object and creates another with its name. That rules out domains, whose cached
+scale corrupted values in the earlier attempt. For the same reason an enum never gets the id of a row type. A role's id follows its name only
+until format 5 renames one, because sessions are open from then on.
+
+**Why the rest needs new rows.** A stored array, composite value or range has its type's id in its header, and the server refuses to compare two
+with different ids. An enum value is stored as its id, also in each index. Two replicas with different ids therefore have different rows, and no
+change of the catalogs makes both valid under one id. All replicas but one must rewrite those tables, which is the attempt that failed, or be
+copied. A copy needs no new code: an import into a new cluster makes one.
 
 ## What remains
 

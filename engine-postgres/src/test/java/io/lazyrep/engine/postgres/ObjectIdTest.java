@@ -16,6 +16,8 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Objects have the same ids on all replicas. */
 class ObjectIdTest {
@@ -243,10 +245,8 @@ class ObjectIdTest {
     PAIR.apply(PAIR.first, List.of(rename));
     List<String> expected = PAIR.first.queryRows(readScript("describe.sql"));
 
-    for (ReplicaPair.Node node : List.of(PAIR.first, PAIR.second)) {
-      executeAsAgent(node, "DELETE FROM lazyrep_internal.completed_id_upgrades");
-      node.reopenDatabase();
-    }
+    upgradeNode(PAIR.first);
+    upgradeNode(PAIR.second);
     PAIR.apply(PAIR.second, List.of(rename));
 
     List<String> ids = PAIR.queryRows(listIds);
@@ -256,6 +256,141 @@ class ObjectIdTest {
     PAIR.second.reopenDatabase();
     assertThat(PAIR.queryRows(listIds)).isEqualTo(ids);
     PAIR.commit("DROP SCHEMA old");
+  }
+
+  @Test
+  void upgradeGivesEqualIdsToOldEnumsAndRoutines() throws IOException {
+    String listIds =
+        """
+        SELECT 'state'::regtype::oid, 'state[]'::regtype::oid, 'pick_mood'::regproc::oid, 'skip_row'::regproc::oid,
+          'best_mood'::regproc::oid, 'akeys'::regproc::oid, '##(mood, mood)'::regoperator::oid""";
+    String countSeats =
+        "SELECT count(*), min(later) FROM stock WHERE state = 'sold' AND later < 'sold' AND id % 4 > 0";
+    String listStatistics =
+        "SELECT attname, most_common_vals FROM pg_stats WHERE tablename = 'stock' AND attname <> 'id' ORDER BY 1";
+    commitWithSetting(OLD_LOG_SETTING, readSchemaWithoutStoredIds());
+    commitWithSetting(
+        OLD_LOG_SETTING,
+        "CREATE TYPE state AS ENUM ('free', 'sold')",
+        "CREATE TABLE stock (id int PRIMARY KEY, state state CHECK (state = ANY ('{free,sold}')))",
+        "CREATE INDEX ON stock (state) WHERE state <> 'free'",
+        "CREATE STATISTICS stock_statistics ON id, state, (coalesce(state, 'free')) FROM stock",
+        "INSERT INTO stock SELECT n, CASE WHEN n > 10 THEN 'sold'::state END FROM generate_series(1, 50) n",
+        "ALTER TABLE stock ADD later state DEFAULT 'free'");
+    List<ReplicaPair.Node> nodes = List.of(PAIR.first, PAIR.second);
+    nodes.forEach(node -> executeAsAgent(node, "ANALYZE public.stock"));
+    List<String> expected = PAIR.first.queryRows(readScript("describe.sql"));
+    assertThat(PAIR.first.queryRows(listIds)).isNotEqualTo(PAIR.second.queryRows(listIds));
+
+    nodes.forEach(ObjectIdTest::upgradeNode);
+
+    assertThat(PAIR.queryRows(listIds)).hasSize(1);
+    assertThat(PAIR.queryRows(countSeats)).containsExactly("30|free");
+    assertThat(PAIR.queryRows(listStatistics)).containsExactly("later|{free}", "state|{sold}");
+    assertThat(PAIR.queryRows(readScript("describe.sql"))).containsExactlyElementsOf(expected);
+    // The id follows the name while the replicas replay old versions.
+    commitWithSetting(
+        OLD_LOG_SETTING,
+        "ALTER TYPE state RENAME TO status",
+        "ALTER FUNCTION skip_row RENAME TO omit_row");
+    PAIR.commit("INSERT INTO stock VALUES (51, 'sold')", "UPDATE artists SET mood = 'sad'");
+    commitWithSetting(
+        OLD_LOG_SETTING,
+        "ALTER TYPE status RENAME TO state",
+        "ALTER FUNCTION omit_row RENAME TO skip_row");
+    PAIR.commit("DELETE FROM stock WHERE id = 1", "UPDATE stock SET state = 'free' WHERE id = 51");
+    assertThat(PAIR.queryRows(countSeats)).containsExactly("30|free");
+    assertThat(PAIR.queryRows(listIds)).hasSize(1);
+    assertIntactSchema(expected);
+  }
+
+  @Test
+  void upgradeGivesEqualIdsToOldRolesAndKeepsTheirPrivileges() throws IOException {
+    String listIds = "SELECT 'seller'::regrole::oid, 'clerk'::regrole::oid";
+    String describeRoles =
+        """
+        SELECT relowner::regrole, relacl, attacl, nspacl, polroles::regrole[], datacl,
+          (SELECT defaclacl FROM pg_default_acl WHERE defaclrole = 'seller'::regrole),
+          pg_has_role('clerk', 'seller', 'MEMBER'), shobj_description('clerk'::regrole, 'pg_authid'),
+          (SELECT rolconfig FROM pg_roles WHERE rolname = 'clerk')
+        FROM pg_class c, pg_attribute, pg_namespace n, pg_policy, pg_database
+        WHERE relname = 'notes' AND attrelid = c.oid AND attname = 'body' AND n.oid = relnamespace
+          AND polrelid = c.oid AND datname = current_database()""";
+    PAIR.first.capture("CREATE TABLE advances_the_local_counter ()");
+    commitAgentStatement(
+        """
+        CREATE ROLE seller ADMIN lazyrep; CREATE ROLE clerk ADMIN lazyrep; GRANT seller TO clerk;
+        COMMENT ON ROLE clerk IS 'front desk'; ALTER ROLE clerk SET work_mem = '5MB';
+        GRANT CREATE ON DATABASE lazyrep TO seller""");
+    commitWithSetting(
+        OLD_LOG_SETTING,
+        "GRANT ALL ON SCHEMA public TO seller",
+        "SET LOCAL ROLE seller",
+        "CREATE TABLE notes (id int PRIMARY KEY, body text)",
+        "GRANT SELECT (body), INSERT ON notes TO clerk",
+        "CREATE POLICY own ON notes TO clerk USING (true)",
+        "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO clerk");
+    List<String> expected = PAIR.queryRows(describeRoles);
+    assertThat(PAIR.first.queryRows(listIds)).isNotEqualTo(PAIR.second.queryRows(listIds));
+
+    for (ReplicaPair.Node node : List.of(PAIR.first, PAIR.second)) {
+      executeAsAgent(
+          node,
+          "TRUNCATE lazyrep_internal.assigned_role_keys, lazyrep_internal.role_origins,"
+              + " lazyrep_internal.adopts_old_roles");
+      upgradeNode(node);
+    }
+
+    assertThat(PAIR.queryRows(listIds)).hasSize(1);
+    assertThat(PAIR.queryRows(describeRoles)).hasSize(1).isEqualTo(expected);
+    commitAgentStatement("ALTER ROLE seller RENAME TO agent; CREATE ROLE seller");
+    assertThat(
+            PAIR.queryRows(
+                "SELECT relowner::regrole, relowner FROM pg_class WHERE relname = 'notes'"))
+        .singleElement()
+        .asString()
+        .startsWith("agent|");
+    commitAgentStatement("DROP ROLE seller; ALTER ROLE agent RENAME TO seller");
+    // Sessions can be open from format 5 on, so the id no longer follows the name.
+    List<String> clerkId = PAIR.queryRows("SELECT 'clerk'::regrole::oid");
+    PAIR.commit("ALTER ROLE clerk RENAME TO cashier");
+    assertThat(PAIR.queryRows("SELECT 'cashier'::regrole::oid")).isEqualTo(clerkId);
+    PAIR.commit("ALTER ROLE cashier RENAME TO clerk");
+    PAIR.commit(
+        "SET LOCAL ROLE clerk",
+        "INSERT INTO notes VALUES (1, 'sold')",
+        "CREATE INDEX ON notes (body)");
+    PAIR.commit("ALTER ROLE clerk CONNECTION LIMIT 5");
+    assertThat(PAIR.queryRows(listIds)).hasSize(1);
+    assertThat(PAIR.queryRows(describeRoles)).isEqualTo(expected);
+    assertThat(PAIR.getSqlState("DROP ROLE seller")).isEqualTo("2BP01");
+    checkCatalogs();
+    commitAgentStatement("DROP OWNED BY clerk; DROP OWNED BY seller; DROP ROLE seller, clerk");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          CREATE TABLE t AS SELECT '{free}'::state[]             | {free}
+          CREATE TABLE t AS SELECT 'state'::regtype              | state
+          CREATE TABLE t AS SELECT 'is_free'::regproc            | is_free
+          CREATE VIEW t AS SELECT 'is_free(state)'::regprocedure | is_free(state)
+          CREATE TABLE t AS SELECT 'porter'::regrole             | porter
+          """)
+  void upgradeKeepsTheIdsThatValuesHold(String statement, String value) {
+    commitAgentStatement("CREATE ROLE porter");
+    commitWithSetting(
+        OLD_LOG_SETTING,
+        "CREATE TYPE state AS ENUM ('free')",
+        "CREATE FUNCTION is_free(state) RETURNS boolean RETURN true",
+        statement);
+    upgradeNode(PAIR.first);
+    upgradeNode(PAIR.second);
+    assertThat(PAIR.queryRows("TABLE t")).containsExactly(value);
+    commitAgentStatement("DROP ROLE porter");
   }
 
   @Test
@@ -331,6 +466,19 @@ class ObjectIdTest {
     assertThat(PAIR.queryRows("TABLE other_sales ORDER BY 1")).containsExactly("1|glad", "2|calm");
     PAIR.commit("ALTER TABLE secrets NO FORCE ROW LEVEL SECURITY");
     assertThat(PAIR.queryRows("TABLE secrets")).containsExactly("{sad}");
+  }
+
+  /** Formats 1 to 3 log a change of roles like this, without ids or keys. */
+  private static void commitAgentStatement(String script) {
+    byte[] changes = new Changes(List.of(new Step.AgentStatement(script))).encode();
+    Writeset writeset = new Writeset(0, true, List.of(), List.of(), changes);
+    PAIR.apply(PAIR.first, List.of(writeset));
+    PAIR.apply(PAIR.second, List.of(writeset));
+  }
+
+  private static void upgradeNode(ReplicaPair.Node node) {
+    executeAsAgent(node, "DELETE FROM lazyrep_internal.completed_id_upgrades");
+    node.reopenDatabase();
   }
 
   private static void checkCatalogs() throws IOException {

@@ -22,6 +22,8 @@ final class LocalRoles {
     connection.enqueue(
         "SELECT lazyrep_internal.configure_role_adoption($1::boolean)",
         !cluster.get(PostgresSettings.ATTACHED_REPLICAS).isBlank());
+    // The old roles have their keys only now.
+    connection.enqueue("SELECT lazyrep_internal.derive_old_ids(false)");
   }
 
   /** Returns the name of the role whose absence has caused {@code failure}, or null. */

@@ -48,6 +48,7 @@ public final class SchemaInstaller {
           "apply.sql",
           "ids/renumber-trees.sql",
           "ids/renumber.sql",
+          "ids/renumber-arrays.sql",
           "ids/objects.sql",
           "ids/capture.sql",
           "ids/replay.sql",

@@ -280,8 +280,10 @@ BEGIN
                     CASE WHEN lazyrep_internal.is_logged_id(later.identity::oid) THEN later.identity::bigint
                         ELSE lazyrep_internal.reserve_object_ids(1) END,
                     encode(sha256(uuid_send(gen_random_uuid())), 'hex')) || later.apply_sql
+            -- Otherwise the id of an old role would follow its name.
             WHEN releases_name
-                THEN format('SELECT lazyrep_internal.assign_role_key(%1$L, NULL); ALTER ROLE %1$I RENAME TO %2$I',
+                THEN 'SELECT lazyrep_internal.complete_id_upgrade(); '
+                || format('SELECT lazyrep_internal.assign_role_key(%1$L, NULL); ALTER ROLE %1$I RENAME TO %2$I',
                     earlier.role_name, interim_prefix || earlier.identity)
             WHEN later.role_name <> earlier.role_name
                 THEN lazyrep_internal.format_name_release(later.role_name)

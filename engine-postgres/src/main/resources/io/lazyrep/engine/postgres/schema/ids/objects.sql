@@ -105,20 +105,8 @@ DROP FUNCTION IF EXISTS lazyrep_internal.list_created_objects(oid, oid);
 -- constant, or through a new index in the cache of operator classes, which nothing invalidates.
 CREATE OR REPLACE FUNCTION lazyrep_internal.can_renumber_code(objects lazyrep_internal.numbered_objects[])
 RETURNS boolean LANGUAGE plpgsql AS $$
-DECLARE
-    tree_column record;
-    has_constant boolean;
 BEGIN
-    FOR tree_column IN
-        SELECT * FROM lazyrep_internal.list_tree_columns(':consttype (24|1008|220[234789]) ', true)
-    LOOP
-        EXECUTE format('SELECT EXISTS (SELECT FROM %s WHERE %s)', tree_column.catalog_id, tree_column.row_filter)
-        INTO has_constant;
-        IF has_constant THEN
-            RETURN false;
-        END IF;
-    END LOOP;
-    RETURN NOT EXISTS (SELECT FROM unnest(objects), LATERAL (
+    RETURN NOT lazyrep_internal.has_id_constant('{regproc, regprocedure, regoper, regoperator}', true) AND NOT EXISTS (SELECT FROM unnest(objects), LATERAL (
         SELECT FROM pg_depend
         WHERE classid = catalog_id AND objid = object_id AND refclassid = 'pg_opclass'::regclass OFFSET 0) operator_class);
 END $$;

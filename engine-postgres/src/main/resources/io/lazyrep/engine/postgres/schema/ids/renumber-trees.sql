@@ -29,6 +29,20 @@ BEGIN
     WHERE NOT only_own_rows OR lazyrep_internal.may_have_written(id);
 END $$;
 
+-- Whether a stored expression has a constant of one of id_types, or an array of them.
+CREATE OR REPLACE FUNCTION lazyrep_internal.has_id_constant(id_types regtype[], only_own_rows boolean) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+    pattern text := (SELECT string_agg(format(':consttype (%s|%s) ', oid, typarray), '|') FROM pg_type WHERE oid = ANY (id_types));
+    has_constant boolean;
+BEGIN
+    EXECUTE (
+        SELECT concat('SELECT false', string_agg(format(' OR EXISTS (SELECT FROM %s WHERE %s)', catalog_id, row_filter), ''))
+        FROM lazyrep_internal.list_tree_columns(pattern, only_own_rows))
+    INTO has_constant;
+    RETURN has_constant;
+END $$;
+
 -- Returns a regular expression that matches at least the trees with one of ids in a field or a constant.
 -- A tree prints bytes as signed or unsigned numbers, depending on the platform.
 CREATE OR REPLACE FUNCTION lazyrep_internal.build_id_pattern(ids bigint[]) RETURNS text

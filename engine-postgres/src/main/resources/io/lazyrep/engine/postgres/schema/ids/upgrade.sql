@@ -1,9 +1,9 @@
 -- Gives equal ids to the objects that formats 1 to 4 have left with those of each server. Until the first DDL of
 -- format 5, such an object has an id from 2^29 to 2^30 that is derived from its current name. So replicas agree
--- whatever their versions were at the upgrade, and no log entry is needed. Routines, roles, enum values and
--- most types keep their ids, because stored values and expressions hold them.
+-- whatever their versions were at the upgrade, and no log entry is needed. Enum values and most types
+-- keep their ids, because stored values hold them, or caches that nothing invalidates.
 
--- Has a row from the first DDL of format 5 on.
+-- Has a row from the first DDL, or renaming of a role, of format 5 on.
 CREATE TABLE IF NOT EXISTS lazyrep_internal.completed_id_upgrades ();
 
 CREATE OR REPLACE FUNCTION lazyrep_internal.complete_id_upgrade() RETURNS void LANGUAGE sql AS $$
@@ -29,17 +29,59 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.list_stored_types() RETURNS oid[]
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN ARRAY(SELECT DISTINCT atttypid FROM pg_attribute
-        WHERE attrelid IN (SELECT oid FROM lazyrep_internal.user_relations WHERE relkind IN ('r', 'm', 'i')));
+        WHERE attnum > 0 AND attrelid IN (SELECT oid FROM lazyrep_internal.user_relations WHERE relkind IN ('r', 'm', 'i')));
 END $$;
+
+-- Whether a row or a constant can hold a value of one of id_types, which replace_ids does not change.
+CREATE OR REPLACE FUNCTION lazyrep_internal.may_hold_ids(id_types regtype[]) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN lazyrep_internal.has_id_constant(id_types, false) OR lazyrep_internal.filter_types_holding(
+        lazyrep_internal.list_stored_types() || ARRAY(
+            SELECT oid FROM pg_type WHERE typnamespace IN (SELECT oid FROM lazyrep_internal.user_schemas)
+                AND (typtype IN ('d', 'r') OR (SELECT relkind FROM pg_class WHERE oid = typrelid) = 'c')),
+        id_types) <> '{}';
+END $$;
+
+-- The roles of the log. On an attached server, an old role can be a local one, with sessions and objects in other databases.
+CREATE OR REPLACE VIEW lazyrep_internal.old_roles AS
+    SELECT tableoid::regclass AS catalog_id, oid AS object_id, rolname FROM pg_authid
+    WHERE oid >= 16384 AND EXISTS (TABLE lazyrep_internal.adopts_old_roles)
+        AND (oid IN (SELECT role_id FROM lazyrep_internal.assigned_role_keys) OR lazyrep_internal.is_own_row(tableoid, ctid, xmin))
+        AND oid NOT IN (SELECT id FROM lazyrep_internal.assigned_ids UNION ALL SELECT datdba FROM pg_database
+            UNION ALL SELECT role_id FROM lazyrep_internal.role_origins WHERE is_local
+            UNION ALL SELECT refobjid FROM pg_shdepend JOIN pg_database d ON d.oid = dbid WHERE datname <> current_database());
+
+-- The enums and their array types that no stored array, domain or range uses. Their rows hold only the ids of values.
+CREATE OR REPLACE VIEW lazyrep_internal.scalar_enum_types AS
+    SELECT unnest(ARRAY[oid, typarray]) AS type_id FROM pg_type t
+    WHERE typtype = 'e' AND NOT EXISTS (
+            SELECT FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = ANY (ARRAY[t.oid, typarray])
+                AND objid <> typarray
+                AND (classid = 'pg_type'::regclass OR (classid = 'pg_class'::regclass AND refobjid = typarray)) OFFSET 0)
+        -- The statistics of an expression store its values.
+        AND NOT EXISTS (
+            SELECT FROM (SELECT indexprs FROM pg_index UNION ALL SELECT stxexprs FROM pg_statistic_ext) trees (tree)
+            WHERE tree::text ~ format('\m%s\M', typarray));
+
+-- The routines and operators whose ids the server can keep in the caches of operator classes and types.
+CREATE OR REPLACE VIEW lazyrep_internal.cached_code AS
+    SELECT amproc::oid AS object_id FROM pg_amproc
+    UNION SELECT unnest(ARRAY[amopopr, oprcode::oid]) FROM pg_amop JOIN pg_operator o ON o.oid = amopopr
+    UNION SELECT unnest(ARRAY[rngcanonical, rngsubdiff]::oid[]) FROM pg_range;
 
 -- The objects without an id from the log whose ids no stored value can hold, each with its derived id.
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_derived_ids()
-RETURNS TABLE (catalog_id regclass, object_id oid, derived_id bigint) LANGUAGE plpgsql STABLE AS $$
+RETURNS TABLE (catalog_id regclass, object_id oid, derived_id bigint) LANGUAGE plpgsql AS $$
 #variable_conflict use_column
 DECLARE
     stored_type_ids oid[] := lazyrep_internal.list_stored_types();
     stores_relations boolean := lazyrep_internal.filter_types_holding(stored_type_ids, '{regclass, regnamespace}') <> '{}';
     stores_types boolean := lazyrep_internal.filter_types_holding(stored_type_ids, '{regtype}') <> '{}';
+    stores_oids boolean := lazyrep_internal.filter_types_holding(stored_type_ids, '{oid}') <> '{}';
+    stores_code boolean := stores_oids OR lazyrep_internal.may_hold_ids('{regproc, regprocedure, regoper, regoperator}');
+    stores_roles boolean := stores_oids OR lazyrep_internal.may_hold_ids('{regrole, aclitem}');
+    enum_type_ids oid[] := ARRAY(SELECT type_id FROM lazyrep_internal.scalar_enum_types WHERE NOT (stores_oids OR stores_types));
 BEGIN
     RETURN QUERY
     WITH unused_row_types AS MATERIALIZED (
@@ -50,14 +92,19 @@ BEGIN
     ), objects AS MATERIALIZED (
         SELECT catalog_id, object_id, CASE WHEN catalog_id = 'pg_trigger'::regclass
             THEN lazyrep_internal.identify_object(catalog_id, object_id)
-            ELSE concat_ws(' ', catalog_id, (pg_identify_object(catalog_id, object_id, 0)).identity) END AS identity
+            -- A backend keeps the operators of a dropped type, so an enum must not get the id of a row type.
+            ELSE concat_ws(' ', catalog_id, CASE WHEN object_id = ANY (enum_type_ids) THEN 'enum' END,
+                (pg_identify_object(catalog_id, object_id, 0)).identity) END AS identity
         FROM lazyrep_internal.replicated_objects
         WHERE object_id >= 16384 AND NOT EXISTS (SELECT FROM lazyrep_internal.assigned_ids WHERE id = object_id::bigint)
             AND CASE catalog_id
                 WHEN 'pg_class'::regclass THEN NOT stores_relations AND NOT lazyrep_internal.is_pending_index(object_id)
                 WHEN 'pg_namespace'::regclass THEN NOT stores_relations
-                WHEN 'pg_type'::regclass THEN object_id IN (TABLE unused_row_types)
-                ELSE catalog_id = ANY ('{pg_constraint, pg_trigger, pg_rewrite, pg_policy, pg_statistic_ext}'::regclass[]) END)
+                WHEN 'pg_type'::regclass THEN object_id IN (TABLE unused_row_types) OR object_id = ANY (enum_type_ids)
+                WHEN 'pg_proc'::regclass THEN NOT stores_code AND object_id NOT IN (TABLE lazyrep_internal.cached_code)
+                WHEN 'pg_operator'::regclass THEN NOT stores_code AND object_id NOT IN (TABLE lazyrep_internal.cached_code)
+                ELSE catalog_id = ANY ('{pg_constraint, pg_trigger, pg_rewrite, pg_policy, pg_statistic_ext}'::regclass[]) END
+        UNION ALL SELECT catalog_id, object_id, 'pg_authid ' || rolname FROM lazyrep_internal.old_roles WHERE NOT stores_roles)
     -- The rank separates the names whose hashes collide.
     SELECT catalog_id, object_id, lazyrep_internal.derive_id(concat(identity, nullif(row_number() OVER (
         PARTITION BY lazyrep_internal.derive_id(identity) ORDER BY identity COLLATE "C"), 1)))
@@ -89,6 +136,8 @@ BEGIN
     IF has_clients THEN
         PERFORM lazyrep_internal.lock_renumbered_relations(changed_ids);
     END IF;
+    PERFORM lazyrep_internal.renumber_element_types(id_maps -> 'pg_type');
+    PERFORM lazyrep_internal.renumber_role_references(id_maps -> 'pg_authid');
 END $$;
 
 -- Follows a start of the engine, where it needs no locks, and each schema change. A failure changes no id.
@@ -118,11 +167,12 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.stop_outdated_vacuums() RETURNS void
 LANGUAGE plpgsql SET enable_seqscan = on AS $$
 BEGIN
     IF NOT EXISTS (SELECT FROM lazyrep_internal.completed_id_upgrades)
-        AND EXISTS (SELECT FROM pg_class WHERE lazyrep_internal.is_derived_id(oid))
+        AND EXISTS (SELECT FROM lazyrep_internal.numbered_objects WHERE lazyrep_internal.is_derived_id(object_id))
     THEN
         PERFORM lazyrep_pg_terminate_backend(pid, 10000) FROM pg_stat_get_activity(NULL)
         WHERE backend_type = 'autovacuum worker';
-        DELETE FROM pg_statistic WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = starelid);
+        DELETE FROM pg_statistic WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = starelid)
+            OR substr(lazyrep_internal.get_datum_bytes(stavalues1), 9, 4) NOT IN (SELECT lazyrep_internal.encode_id(oid) FROM pg_type);
         DELETE FROM pg_statistic_ext_data WHERE NOT EXISTS (SELECT FROM pg_statistic_ext WHERE oid = stxoid);
     END IF;
 END $$;
