@@ -98,7 +98,7 @@ public final class HomeSubmission implements Submission, Attempt.VerdictListener
         && attempt.hasTimedOut(nowNanos, cluster.timeouts().replicaNanos(), 0)) {
       attempt.fail(attempt.getReplica().createFailureError());
     } else if (state == State.AWAITING_HOME
-        && isQuickToApply
+        && (isQuickToApply || !attempt.getReplica().hasLeaderContact())
         && nowNanos - attempt.getSentNanos() > SLOW_VERDICT_NANOS) {
       // A home that has stopped applying still sends heartbeats. Only barriers show its lag.
       requestEpoch();

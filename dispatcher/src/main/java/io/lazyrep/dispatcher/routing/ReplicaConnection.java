@@ -183,7 +183,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     return hasOpenImage;
   }
 
-  boolean hasLeaderContact() {
+  public boolean hasLeaderContact() {
     return hasLeaderContact;
   }
 
