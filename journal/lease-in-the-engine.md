@@ -87,7 +87,7 @@ Undoing the wait did not suffice. These gave `40001` next:
 - A function that was created during the release of the savepoint outdated the run's analysis, after the run had ended.
 
 Eight clients made transfers beside 80 schema changes of ten kinds, on a machine with a load average above 30. Before the last of these
-fixes, 5 of 4,015 and 4 of 4,117 transactions got `40001`.
+fixes, 5 of 4,015 and 4 of 4,117 transactions got `40001`. After it, none of 3,894 did, in one run.
 
 `ReadCommittedDifferentialTest` found that the savepoint is visible in one case. A waiter for a row of a released subtransaction waits
 for the top transaction, and so outlasts the client's `ROLLBACK TO`. A client with savepoints therefore gets a hidden one only beside DDL.

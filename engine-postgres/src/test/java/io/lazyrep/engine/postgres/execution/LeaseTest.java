@@ -382,9 +382,11 @@ class LeaseTest extends SharedReplica {
     transaction.query(statement);
     otherSession.query("INSERT INTO orders VALUES (1)");
 
-    assertThat(transaction.run("SELECT 1").getOutcome())
-        .isInstanceOf(expectsRefusal ? Outcome.LeaseRefused.class : Outcome.Open.class);
+    Outcome outcome = transaction.run("SELECT 1").getOutcome();
     transaction.call(EngineTransaction::abort);
+
+    assertThat(outcome)
+        .isInstanceOf(expectsRefusal ? Outcome.LeaseRefused.class : Outcome.Open.class);
   }
 
   @Test
