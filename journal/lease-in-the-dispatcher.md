@@ -84,6 +84,16 @@ behind. If that fails, the commit is still certified.
 | `RowLocksTest` | 38 of 69 | All 31 got `0A000` for DDL or a lock under `lazyrep.replica`, or found the schema that such a cleanup had left. With that cleanup fixed, 10 of 23 failed with `40001`. Those that were examined showed the unanalyzed read above. After its fix, the 22 that ran again passed. |
 | `ReadCommittedTest` | 15 of 79 | 44 got that `0A000`. 19 expect that a copy followed by `TRUNCATE` or `DELETE` loses no row, which the lease no longer promises. One waits for a detached read. |
 
+## What the fences had hidden
+
+| symptom | cause | fix |
+|---|---|---|
+| `SAVEPOINT`, a `LOCK TABLE` that waits, and a query read the old rows, and `COMMIT` got `40001`. | The agent numbered the savepoint with a `SELECT`, which took the snapshot. Under fences, a replay had followed the wait. | `SET LOCAL` before the first query, and `SHOW` after `ROLLBACK TO` |
+| A transaction that only waited for `LOCK TABLE` got `40001` at `COMMIT`. | Only its first query read the version of its snapshot. | Its finish reads it. |
+| `ALTER SEQUENCE` in a transaction got `40001` beside insertions. | Only the sequence was leased. Its users ran at home, where a draw takes no lock, and the applier aborted the migration. | It leases the tables whose defaults and identity columns use the sequence. |
+
+I first blamed the session's temporary table for the first one. A matrix of eight cases showed that only the savepoint mattered.
+
 ## Open
 
 - Each later statement of a writer elsewhere waits for a concurrent barrier, and so does its `ROLLBACK`. The cost in the on-sale is unmeasured.
