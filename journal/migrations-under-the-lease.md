@@ -38,7 +38,7 @@ the workers of `pg_restore` would otherwise wait for each other's `TRUNCATE`.
 - **`CREATE STATISTICS`** was a global change, and aborted the load of each table with a domain in the same restore. It is now
   confined, and conflicts with all other schema changes.
 - **Such a change starved** beside the indexes of a restore, because no lease stops other DDL. After three losses it now drains
-  the requests with unknown tables at home. They wait for at most 1 s of its run, so a slow one can still lose.
+  the requests with unknown tables at home. They wait for at most 3 s of its run, so a slow one can still lose.
 - **Generated names.** All DDL now runs on one replica, where a name avoids uncommitted relations. Each retry met the same
   relation, until the client got `40001`. The check now waits for the other transaction.
 - **`COPY FROM STDIN`** cannot move, so a drain would abort it after 2 s. It now starts at home. What that costs parallel loads

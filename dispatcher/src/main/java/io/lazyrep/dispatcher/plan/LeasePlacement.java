@@ -8,6 +8,7 @@ import io.lazyrep.core.lease.HomeRequest;
 import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.InjectedFault;
+import io.lazyrep.core.writeset.Definitions;
 import io.lazyrep.core.writeset.ReadLocks;
 import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.model.ClusterErrors;
@@ -239,6 +240,8 @@ public final class LeasePlacement implements HomePlacement {
     boolean usesAnalyses =
         !isReplay
             && !leased.isAll()
+            // It waits for other schema changes, which would outdate it each time. It is certified.
+            && !leased.names().contains(Definitions.TABLE)
             && (transaction.runsAtReadCommitted() || !request.leasedTables().isEmpty());
     boolean hasBusyTable = leased.overlaps(leases.getBusyTables());
     return new HomeRequest(

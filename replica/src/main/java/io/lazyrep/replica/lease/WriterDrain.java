@@ -18,7 +18,13 @@ final class WriterDrain implements Cancellable {
   /** The time in which the migration takes the native locks that replace the entry at the gate. */
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(1);
 
+  /**
+   * No lock replaces the entry that stops schema changes. It ends before the default start timeout.
+   */
+  private static final Duration SCHEMA_CHANGE_TIMEOUT = Duration.ofSeconds(3);
+
   private final HomeServices services;
+  private final Duration entryTimeout;
   private final Supplier<CompletableFuture<Boolean>> hasWriters;
   private final long deadlineNanos;
   private final Runnable task;
@@ -40,6 +46,7 @@ final class WriterDrain implements Cancellable {
     this.services = services;
     this.hasWriters = hasWriters;
     this.task = task;
+    entryTimeout = tables.isAll() ? SCHEMA_CHANGE_TIMEOUT : LOCK_TIMEOUT;
     long nowNanos = services.scheduler().getNanoTime();
     deadlineNanos = nowNanos + timeoutNanos;
     gateEntry = gate.addDrain(nowNanos, tables);
@@ -60,7 +67,7 @@ final class WriterDrain implements Cancellable {
     if (isWritten && services.scheduler().getNanoTime() - deadlineNanos < 0) {
       timer = services.scheduler().schedule(POLL_INTERVAL, this::poll);
     } else {
-      timer = services.scheduler().schedule(LOCK_TIMEOUT, gateEntry::cancel);
+      timer = services.scheduler().schedule(entryTimeout, gateEntry::cancel);
       task.run();
     }
   }

@@ -152,9 +152,14 @@ class MigrationUnderLoadTest {
         clientIndex -> {
           try (Connection connection = Transactions.connectClient(cluster, clientIndex)) {
             if (clientIndex == WRITER_COUNT) {
-              Sql.execute(connection, "CREATE INDEX ON notes (id)");
-              Sql.execute(connection, "CREATE STATISTICS ranks ON id, rank FROM notes");
-              Sql.execute(connection, "CREATE FUNCTION get_one() RETURNS int RETURN 1");
+              for (String change :
+                  List.of(
+                      "CREATE INDEX ON notes (id)",
+                      "CREATE STATISTICS ranks ON id, rank FROM notes",
+                      "CREATE FUNCTION get_one() RETURNS int RETURN 1")) {
+                // Each attempt lasts long enough for another change to commit.
+                Sql.execute(connection, change + "; SELECT pg_sleep(1)");
+              }
               return null;
             }
             for (int count = 0; !isFinished.get(); count++) {

@@ -153,7 +153,7 @@ class PartitionLoadTest {
     try (Connection migration = cluster.connect()) {
       execute(migration, "BEGIN; SELECT count(*), clock_timestamp() FROM scans");
       cluster.execute("INSERT INTO scans VALUES (1)");
-      Sql.assertFails(migration, "DROP TABLE early_scans; COMMIT", "40001");
+      Sql.assertFails(migration, "CREATE INDEX ON early_scans (day); COMMIT", "40001");
     }
   }
 
