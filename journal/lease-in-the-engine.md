@@ -92,6 +92,8 @@ fixes, 5 of 4,015 and 4 of 4,117 transactions got `40001`. After it, none of 3,8
 `ReadCommittedDifferentialTest` found that the savepoint is visible in one case. A waiter for a row of a released subtransaction waits
 for the top transaction, and so outlasts the client's `ROLLBACK TO`. A client with savepoints therefore gets a hidden one only beside DDL.
 
+The first version kept the `currval` of an undone run, so its repetition stored a wrong id. The draws of that run are now forgotten.
+
 Reading the closure again showed a lost update. It ignored statements at snapshot isolation, because they are certified. But the
 closing transaction is not certified against them, so one that passed its locks could commit first. They are now checked too.
 

@@ -41,3 +41,6 @@ Judged by reasoning. No speed was measured.
 
 `FootprintTest` compares 21 predictions with the locks that the server takes. `PredictedFootprintTest` lets the home lag while a
 trigger waits for a row. With `SKIP_TRIGGER_FOOTPRINTS`, that trigger misses an acknowledged commit and sells a held seat.
+
+A model that tested the product found two misses, each a stale read: `EXECUTE procedure` with a variable of that name, which looked like
+a trigger's definition, and `\'` in a routine without `standard_conforming_strings`. Each now prevents a prediction.

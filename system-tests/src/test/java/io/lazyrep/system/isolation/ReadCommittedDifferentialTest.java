@@ -402,6 +402,32 @@ class ReadCommittedDifferentialTest {
         """);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT nextval('ids')             | currval('ids')
+          SELECT nextval('ids')             | lastval()
+          INSERT INTO fans DEFAULT VALUES   | lastval()
+          INSERT INTO fans DEFAULT VALUES   | currval('fans_id_seq')
+          """)
+  void undoneWaiterKeepsNoDrawnValue(String draw, String lastValue) throws SQLException {
+    compareSchedule(
+        SEATS + "; CREATE SEQUENCE ids; CREATE TABLE fans (id int GENERATED ALWAYS AS IDENTITY)",
+        """
+        B: START
+        B: %1$s
+        A: START
+        A: ALTER TABLE seats ADD note int
+        B: INSERT INTO visits VALUES (100 + %2$s); %1$s; UPDATE seats SET price = 1
+        A: COMMIT
+        B: COMMIT
+        A: TABLE visits ORDER BY id
+        """
+            .formatted(draw, lastValue));
+  }
+
   @Test
   void deferredCheckWaitsForAMigration() throws SQLException {
     compareSchedule(

@@ -130,6 +130,9 @@ public final class FootprintIndex {
           words.getTraits().contains(CodeWords.Trait.HAS_DML),
           !words.getTraits().contains(CodeWords.Trait.HAS_DYNAMIC_SQL)
               && !words.getTraits().contains(CodeWords.Trait.HAS_UNINDEXED_CODE)
+              && !words.getNames().contains("execute")
+              // Without standard_conforming_strings, the server ends a string elsewhere.
+              && !text.contains("\\'")
               && !(canHaveCommands && hasTableCommand(text))
               // The server truncates a longer name.
               && words.getNames().stream()

@@ -24,9 +24,9 @@ import io.lazyrep.replica.engine.HomeContext;
 import io.lazyrep.sql.StatementKind;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -85,6 +85,9 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
   /** The time at which it began to undo the current run. */
   private OptionalLong undoStartNanos = OptionalLong.empty();
 
+  /** No rollback restores the {@code currval} of such a sequence. */
+  private boolean mayHaveTemporarySequence;
+
   private int savepointCount;
   private int staleStatementCount;
 
@@ -111,6 +114,7 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
     this.home = home;
     committer = services.getInPlaceCommitter();
     isReadOnly = start.isReadOnly();
+    mayHaveTemporarySequence = start.isPinned();
     services.getLeaseUsers().add(this);
   }
 
@@ -145,16 +149,21 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
     hasVerifiedLocks = false;
     runUndo = null;
     undoStartNanos = OptionalLong.empty();
-    return Arrays.stream(transaction.getRun().entries()).anyMatch(LeasedLocks::mayChangeSchema)
-        ? services.getLeaseUsers().addSchemaChanger(this)
-        : null;
+    boolean hasDdl = false;
+    for (ProfileCache.Entry entry : transaction.getRun().entries()) {
+      if (entry != null && mayChangeSchema(entry)) {
+        hasDdl = true;
+        mayHaveTemporarySequence |=
+            entry.profile.statement().text().toLowerCase(Locale.ROOT).contains("temp");
+      }
+    }
+    return hasDdl ? services.getLeaseUsers().addSchemaChanger(this) : null;
   }
 
-  private static boolean mayChangeSchema(ProfileCache.@Nullable Entry entry) {
-    return entry != null
-        && (entry.profile.kind() == StatementKind.DDL
-            || (entry.profile.kind() == StatementKind.PROCEDURAL
-                && entry.profile.effects().affectsParsing()));
+  private static boolean mayChangeSchema(ProfileCache.Entry entry) {
+    return entry.profile.kind() == StatementKind.DDL
+        || (entry.profile.kind() == StatementKind.PROCEDURAL
+            && entry.profile.effects().affectsParsing());
   }
 
   /** The dispatcher can repeat a first run as a new attempt. */
@@ -165,6 +174,7 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
         || getConnection().getTransactionStatus() != 'T'
         || transaction.isCopying()
         || tracker.mayHaveOpenedCursor()
+        || mayHaveTemporarySequence
         || !RunSavepoint.canUndo(transaction.getRun())
         || (transaction.getRun().operations().isEmpty()
             && !transaction.getWriter().getEffects().needsExtraction())

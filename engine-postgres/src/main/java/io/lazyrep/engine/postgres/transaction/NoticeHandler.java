@@ -141,6 +141,13 @@ final class NoticeHandler implements TransactionCalls.Listener {
     return release == null || release.isDone() ? null : release;
   }
 
+  /** Restores the session's {@code currval} and {@code lastval} after a run that was undone. */
+  void discardRun() {
+    if (calls != null) {
+      calls.takeNewVariables();
+    }
+  }
+
   /** Stores the session variables that the calls of a run with {@code operationCount} have set. */
   void endRun(int operationCount) {
     isFirstRun = false;

@@ -259,6 +259,7 @@ final class RunExecutor implements ReplyCollector.Listener {
   void discardRun() {
     replies.takeOutput();
     variables.undoFrom(0);
+    notices.discardRun();
     Objects.requireNonNull(writer.getEffects().getCaptureMode()).afterRun(false);
     finisher = null;
   }

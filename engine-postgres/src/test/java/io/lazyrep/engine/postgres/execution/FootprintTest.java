@@ -85,6 +85,8 @@ class FootprintTest extends SharedReplica {
         "PERFORM query_to_xml('TABLE ' || 'sea' || 'ts', true, true, '')",
         "PERFORM FROM ts_stat('SELECT ''a''::tsvector')",
         "PERFORM FROM exported",
+        "DECLARE procedure text := 'TABLE sea' || 'ts'; BEGIN EXECUTE procedure; END",
+        "PERFORM 'a\\'",
         "LOCK seats",
         "TRUNCATE seats",
         "IF true THEN DROP TABLE seats; END IF",

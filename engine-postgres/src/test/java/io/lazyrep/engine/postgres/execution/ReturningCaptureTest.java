@@ -86,8 +86,8 @@ class ReturningCaptureTest extends SharedReplica {
         "DELETE FROM child WHERE id = 1"
       })
   void buildsTheSameWritesetAsTheTriggers(String statement) {
-    // KEY_UPDATE reads that table too.
-    String query = "SELECT FROM t";
+    // Like KEY_UPDATE, it targets that table and matches no row.
+    String query = "UPDATE t SET v = v WHERE false";
     analyzeAll(query, statement);
     assertThat(captureWriteset(query, statement))
         .usingRecursiveComparison()
