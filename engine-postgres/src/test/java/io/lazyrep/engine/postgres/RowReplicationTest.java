@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lazyrep.core.writeset.LogPosition;
-import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.connection.QueryResult;
 import io.lazyrep.engine.postgres.database.ReplicatedDatabase;
@@ -99,7 +98,10 @@ class RowReplicationTest {
         "INSERT INTO \"%s. n'é\" VALUES (1)",
         "INSERT INTO child VALUES (1), (1)");
     Writeset writeset = PAIR.commit("UPDATE \"%s. n'é\" SET row_id = 'a'");
-    assertThat(writeset.tables()).extracting(TableAccess::table).containsExactly("public.%s. n'é");
+    assertThat(writeset.tables())
+        .extracting(access -> access.mode() + " " + access.table())
+        .containsExactly(
+            "WRITE public.%s. n'é", "REFERENCE public.%s. n'é (only)", "REFERENCE public.child");
     PAIR.commit("ALTER TABLE \"%s. n'é\" ADD score float8 DEFAULT random()");
     assertThat(PAIR.queryRows("SELECT row_id, count(DISTINCT score) FROM \"%s. n'é\" GROUP BY 1"))
         .containsExactly("a|3");
