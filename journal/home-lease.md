@@ -75,6 +75,10 @@ dispatcher resolves its pending commits as aborted when it gives the home up, wh
 1 s on them, took its own pause for the home's silence, named a successor, and planned the statements again. Under claims that had
 cost only a hint; now it aborts every lock holder. A loop therefore counts silence only up to the ticks of 100 ms that it has run.
 
+That was not enough: the next full run reached epoch 229. The statements needed no lease, and had started at home only as a
+precaution, which they kept through each retry. A first batch now drops that precaution when its home fails. My check of the first
+fix had run this test alone, in a cluster that had no home yet.
+
 `PausedDispatcherTest` passed without the fix twice. After a plain pause all replicas look silent, so there is no successor. The
 fault needs another replica's socket to be read before the home's.
 

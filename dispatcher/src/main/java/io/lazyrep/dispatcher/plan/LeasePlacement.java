@@ -54,6 +54,7 @@ public final class LeasePlacement implements HomePlacement {
   private final IndirectLocks indirectLocks;
   private final HeldLocks locks;
   private Need need = Need.NONE;
+  private boolean hasDroppedPrecaution;
 
   /** The merged plans of its ended batches. */
   private BatchPlan earlier = BatchPlan.EMPTY;
@@ -272,6 +273,11 @@ public final class LeasePlacement implements HomePlacement {
   @Override
   public void recordDiscardedRun() {
     locks.recordEndOfRun();
+    // Its own statement may have stalled the home, and would depose each successor too.
+    if (need == Need.PRECAUTION && !transaction.hasStarted() && leases.findVerifiedHome() == null) {
+      need = Need.NONE;
+      hasDroppedPrecaution = true;
+    }
   }
 
   @Override
@@ -477,7 +483,7 @@ public final class LeasePlacement implements HomePlacement {
       boolean mayMove = fixed == null || leases.findVerifiedHome() == fixed;
       return followsLease(current)
           ? Need.REQUIRED
-          : mayMove && (isFree || isLoad) ? Need.PRECAUTION : Need.NONE;
+          : mayMove && (isFree || isLoad) && !hasDroppedPrecaution ? Need.PRECAUTION : Need.NONE;
     }
     // One that the drain waits for ends sooner where it is.
     boolean shouldMove =
