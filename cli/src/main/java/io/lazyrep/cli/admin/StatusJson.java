@@ -51,7 +51,7 @@ public final class StatusJson {
     }
     ArrayNode tables =
         root.putObject("home")
-            .put("id", status.lease().homeId())
+            .put("replica", status.lease().homeId())
             .put("epoch", status.lease().epoch())
             .putArray("leased_tables");
     for (ClusterStatus.LeasedTable table : status.listLeasedTables()) {

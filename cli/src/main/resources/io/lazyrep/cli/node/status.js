@@ -146,7 +146,7 @@ function renderConflicts({ conflicts, history }) {
 }
 
 function renderLeases(home) {
-  setText("home", home === null ? "Leased tables" : `Leased tables of the home ${home.id}, epoch ${home.epoch}`);
+  setText("home", home === null ? "Leased tables" : `Leased tables of the home ${home.replica}, epoch ${home.epoch}`);
   const rows = (home?.leased_tables ?? []).map(({ table, brief, statement }) => [
     [createElement("td", `${table === "*" ? "All tables" : table}${brief ? " (brief)" : ""}`), createElement("td", statement || "–")],
     [],

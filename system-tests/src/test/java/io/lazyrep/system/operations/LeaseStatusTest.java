@@ -37,7 +37,7 @@ class LeaseStatusTest {
       assertThat(cluster.getStatus().toJson().get("home"))
           .hasToString(
               """
-              {"id":"%s","epoch":1,"leased_tables":[{"table":"public.seats","brief":false,"statement":"%s"}]}"""
+              {"replica":"%s","epoch":1,"leased_tables":[{"table":"public.seats","brief":false,"statement":"%s"}]}"""
                   .formatted(homeId, CAUSE));
       assertThat(cluster.fetchHttp(homeId, "/metrics").body())
           .contains("lazyrep_replica_home_epoch 1.0")

@@ -233,13 +233,10 @@ public final class LeaseRulesTest {
     /** The first holder locks a table that is not leased, and outlasts its drain. */
     void lockAwayFromHome() {
       network.runFor(Duration.ofSeconds(6));
-      network.getNode(HOME_ID).setPaused(true);
-      network.runFor(SETTLING_TIME);
-      cluster.run(OTHER_DISPATCHER, "BEGIN", READ_LIST, LockingStatement.formatHiddenLock(1));
-      network.getNode(HOME_ID).setPaused(false);
-      network.runFor(SETTLING_TIME);
+      // Another session would move to the home, and keep its lock.
+      cluster.run(FIXED_AWAY, "BEGIN", READ_LIST, LockingStatement.formatHiddenLock(1));
       cluster.run(FIRST, BEGIN, LOCK_SHOW);
-      assertThat(cluster.await(cluster.send(OTHER_DISPATCHER, "ROLLBACK")).sqlState())
+      assertThat(cluster.await(cluster.send(FIXED_AWAY, "ROLLBACK")).sqlState())
           .as(VIOLATION + "the first holder has not learned of the second")
           .isEqualTo("40001");
     }
