@@ -119,8 +119,11 @@ public final class LeasePlacement implements HomePlacement {
       return Requirement.LEASE_RELEASE;
     }
     Need batchNeed = findNeed(batch, options.canMove());
-    // A reader with a fixed replica stays there without the lease.
-    boolean staysAway = batchNeed == Need.NONE && session.findFixedReplica() != null;
+    // A reader with a fixed replica stays there. Only READ COMMITTED proves that code is a reader.
+    boolean staysAway =
+        batchNeed == Need.NONE
+            && session.findFixedReplica() != null
+            && transaction.runsAtReadCommitted();
     if ((current.needsHome() || followsLease(current))
         && !staysAway
         && startHandover(options.canMove())) {
