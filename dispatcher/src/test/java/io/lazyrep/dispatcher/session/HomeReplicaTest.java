@@ -206,9 +206,15 @@ class HomeReplicaTest {
     assertThat(cluster.getCount("moves")).isEqualTo(1);
   }
 
-  @Test
-  void repeatedConflictsLeaseTheirTable() {
+  @ParameterizedTest
+  @CsvSource({"1000, true", "10000, false"})
+  void conflictsLeaseATableOnlyAtARateThatOneReplicaCanRun(int commitCount, boolean isLeased) {
     client.query("UPDATE seats");
+    client.query("SELECT fans");
+    for (int index = 0; index < commitCount; index++) {
+      cluster.certifier.commitForeignWrite("seats");
+    }
+    cluster.runForMillis(1000);
     for (int round = 0; round < 12; round++) {
       client.query("BEGIN; UPDATE seats");
       cluster.certifier.commitForeignWrite("seats");
@@ -217,7 +223,17 @@ class HomeReplicaTest {
       cluster.certifier.commitForeignWrite("seats");
       assertThat(other.query("COMMIT")).isEqualTo("E:40001 Z:I");
     }
-    assertThat(cluster.certifier.lease.tables().contains("public.seats")).isTrue();
+    assertThat(cluster.certifier.lease.tables().contains("public.seats")).isEqualTo(isLeased);
+  }
+
+  @Test
+  void aPausedHomeIsReplaced() {
+    client.query("SELECT seats FOR UPDATE");
+    FakeReplica home = cluster.getLastReplica(client);
+    home.reactor.setPaused(true);
+    assertThat(client.query("BEGIN; SELECT seats FOR UPDATE; UPDATE seats; COMMIT"))
+        .endsWith("C:COMMIT Z:I");
+    assertThat(cluster.certifier.lease.homeId()).isNotEqualTo(home.reactor.getNodeId());
   }
 
   @Test

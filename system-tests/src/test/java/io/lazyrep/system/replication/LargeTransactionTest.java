@@ -175,8 +175,12 @@ class LargeTransactionTest {
       Sql.execute(large, "SET lazyrep.replica = 'replica-1'");
       Sql.execute(small, "SET lazyrep.replica = 'replica-2'");
       Sql.execute(large, script + otherStatement + "; COMMIT");
-      Sql.execute(large, script + otherStatement);
-      LockWaits.assertExcluded(cluster, large, small, "UPDATE t SET note = 'small' WHERE id = 100");
+      LockWaits.assertExcluded(
+          cluster,
+          large,
+          script + otherStatement,
+          small,
+          "UPDATE t SET note = 'small' WHERE id = 100");
     }
   }
 

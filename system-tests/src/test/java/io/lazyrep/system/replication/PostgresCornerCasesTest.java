@@ -196,9 +196,12 @@ class PostgresCornerCasesTest {
         execute(first, "BEGIN; " + upsert);
         execute(second, "UPDATE prices SET note = note WHERE code = 2");
         execute(first, "COMMIT");
-        execute(first, "BEGIN; " + upsert);
         LockWaits.assertExcluded(
-            cluster, first, second, "UPDATE prices SET note = note WHERE code = 1");
+            cluster,
+            first,
+            "BEGIN; " + upsert,
+            second,
+            "UPDATE prices SET note = note WHERE code = 1");
       }
     }
     execute(first, "DROP TABLE prices");
@@ -217,8 +220,8 @@ class PostgresCornerCasesTest {
           "INSERT INTO "
               + target
               + " AS s VALUES (1, 5) ON CONFLICT (id) DO UPDATE SET total = s.total + 1 WHERE ";
-      execute(first, "BEGIN; " + upsert + "s.total < 0");
-      LockWaits.assertExcluded(cluster, first, second, upsert + "s.total >= 0");
+      LockWaits.assertExcluded(
+          cluster, first, "BEGIN; " + upsert + "s.total < 0", second, upsert + "s.total >= 0");
     }
     assertOnBothReplicas("SELECT total FROM stock", "3");
   }
@@ -363,16 +366,20 @@ class PostgresCornerCasesTest {
     execute(first, "COMMIT");
     assertOnBothReplicas("SELECT count(*) FROM jobs WHERE state = 'new'", "13997");
     // The aggregate reads, and so locks, a row that stays unwritten.
-    execute(
+    LockWaits.assertExcluded(
+        cluster,
         first,
-        "BEGIN; UPDATE jobs SET state = 'done' WHERE id = (SELECT min(id) FROM (SELECT id FROM jobs WHERE id < 3 FOR UPDATE) locked)");
-    LockWaits.assertExcluded(cluster, first, second, "DELETE FROM jobs WHERE id = 2");
+        "BEGIN; UPDATE jobs SET state = 'done' WHERE id = (SELECT min(id) FROM (SELECT id FROM jobs WHERE id < 3 FOR UPDATE) locked)",
+        second,
+        "DELETE FROM jobs WHERE id = 2");
     // The subquery locks row 3 before it reaches row 4, the only one that the outer condition
     // accepts.
-    execute(
+    LockWaits.assertExcluded(
+        cluster,
         first,
-        "BEGIN; UPDATE jobs SET state = 'done' WHERE id IN (SELECT id FROM jobs WHERE id > 2 ORDER BY id LIMIT 2 FOR UPDATE) AND id = 4");
-    LockWaits.assertExcluded(cluster, first, second, "DELETE FROM jobs WHERE id = 3");
+        "BEGIN; UPDATE jobs SET state = 'done' WHERE id IN (SELECT id FROM jobs WHERE id > 2 ORDER BY id LIMIT 2 FOR UPDATE) AND id = 4",
+        second,
+        "DELETE FROM jobs WHERE id = 3");
   }
 
   @Test
@@ -384,15 +391,23 @@ class PostgresCornerCasesTest {
         CREATE TABLE shifts (doctor int REFERENCES doctors);
         CREATE FUNCTION lock_doctors(clause text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
           EXECUTE 'SELECT FROM doctors ' || clause; END $$""");
-    execute(first, "BEGIN; SELECT lock_doctors('FOR UPDATE')");
-    LockWaits.assertExcluded(cluster, first, second, "DELETE FROM doctors WHERE id = 1");
+    LockWaits.assertExcluded(
+        cluster,
+        first,
+        "BEGIN; SELECT lock_doctors('FOR UPDATE')",
+        second,
+        "DELETE FROM doctors WHERE id = 1");
     execute(
         first,
         """
         CREATE OR REPLACE FUNCTION lock_doctors(clause text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
           EXECUTE 'SELECT FROM doctors FOR ' || clause; END $$""");
-    execute(first, "BEGIN; SELECT lock_doctors('UPDATE')");
-    LockWaits.assertExcluded(cluster, first, second, "DELETE FROM doctors WHERE id = 2");
+    LockWaits.assertExcluded(
+        cluster,
+        first,
+        "BEGIN; SELECT lock_doctors('UPDATE')",
+        second,
+        "DELETE FROM doctors WHERE id = 2");
     execute(first, "DROP FUNCTION lock_doctors");
   }
 
@@ -461,8 +476,12 @@ class PostgresCornerCasesTest {
     execute(
         first,
         "CREATE ROLE clerk; GRANT clerk TO lazyrep; CREATE TABLE restricted AS SELECT 1 AS id, 2 AS secret; GRANT SELECT (id), UPDATE (id) ON restricted TO clerk");
-    execute(first, "BEGIN; SET LOCAL ROLE clerk; SELECT id FROM restricted FOR UPDATE");
-    LockWaits.assertExcluded(cluster, first, second, "DELETE FROM restricted");
+    LockWaits.assertExcluded(
+        cluster,
+        first,
+        "BEGIN; SET LOCAL ROLE clerk; SELECT id FROM restricted FOR UPDATE",
+        second,
+        "DELETE FROM restricted");
   }
 
   @Test
@@ -492,8 +511,8 @@ class PostgresCornerCasesTest {
     execute(first, "BEGIN; " + insert);
     execute(second, insert);
     execute(first, "COMMIT");
-    execute(first, "BEGIN; SELECT lock_parents()");
-    LockWaits.assertExcluded(cluster, first, second, "UPDATE parents SET id = id");
+    LockWaits.assertExcluded(
+        cluster, first, "BEGIN; SELECT lock_parents()", second, "UPDATE parents SET id = id");
   }
 
   @Test
@@ -501,8 +520,7 @@ class PostgresCornerCasesTest {
     execute(first, "CREATE TABLE sales (id int)");
     String sale =
         "LOCK sales IN SHARE UPDATE EXCLUSIVE MODE; INSERT INTO sales SELECT count(*) FROM sales";
-    execute(first, "BEGIN; " + sale);
-    LockWaits.assertExcluded(cluster, first, second, sale);
+    LockWaits.assertExcluded(cluster, first, "BEGIN; " + sale, second, sale);
   }
 
   @Test
@@ -529,6 +547,20 @@ class PostgresCornerCasesTest {
     assertThat(CompletableFuture.anyOf(waiter, rival).get(60, TimeUnit.SECONDS)).isEqualTo("40P01");
     execute(waiter.isDone() ? first : second, "SELECT pg_advisory_unlock_all()");
     assertThat(List.of(waiter.get(), rival.get())).contains("40P01");
+  }
+
+  @Test
+  void endsACycleOfTableLocks() throws Exception {
+    execute(first, "CREATE TABLE first_locked (id int); CREATE TABLE second_locked (id int)");
+    execute(first, "BEGIN; TRUNCATE first_locked");
+    execute(second, "BEGIN; TRUNCATE second_locked");
+    CompletableFuture<String> waiter =
+        LockWaits.runUntilBlocked(cluster, first, "TRUNCATE second_locked");
+    CompletableFuture<String> rival = startStatement(second, "TRUNCATE first_locked");
+    assertThat(List.of(waiter.get(60, TimeUnit.SECONDS), rival.get(60, TimeUnit.SECONDS)))
+        .containsExactlyInAnyOrder("40P01", "");
+    execute(first, "COMMIT");
+    execute(second, "COMMIT");
   }
 
   @Test

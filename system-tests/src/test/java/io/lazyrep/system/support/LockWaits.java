@@ -41,11 +41,15 @@ public final class LockWaits {
   }
 
   /**
-   * Asserts that {@code sql} commits, and not before the transaction of {@code holder} does. It
-   * waits if they run on one replica, and otherwise aborts {@code holder}.
+   * Asserts that {@code sql} commits, and not before the transaction that {@code holderSql} begins.
+   * It waits if they run on one replica, and otherwise aborts {@code holder}. That transaction runs
+   * twice, first for {@link #assertCertified}.
    */
   public static void assertExcluded(
-      TestCluster cluster, Connection holder, Connection rival, String sql) throws SQLException {
+      TestCluster cluster, Connection holder, String holderSql, Connection rival, String sql)
+      throws SQLException {
+    assertCertified(cluster, holder, holderSql, sql);
+    Sql.execute(holder, holderSql);
     // A replay would otherwise hide the abort, unless the holder was idle for some time.
     Sql.execute(holder, "SELECT clock_timestamp()");
     CompletableFuture<String> sqlState = runUntilBlocked(cluster, rival, sql);
@@ -53,6 +57,24 @@ public final class LockWaits {
     assertThat(List.of(Sql.startStatement(holder, "COMMIT").join(), sqlState.join()))
         .as("the SQLSTATEs of the holder's COMMIT and of %s", sql)
         .containsExactly(expectedSqlState, "");
+  }
+
+  /**
+   * Asserts that the writeset of {@code holder} has the conflict key of its lock. The server lets a
+   * waiter continue after that lock has ended, so only certification can abort the waiter.
+   */
+  private static void assertCertified(
+      TestCluster cluster, Connection holder, String holderSql, String sql) throws SQLException {
+    Sql.execute(holder, holderSql);
+    String replicaId = queryValue(holder, "SHOW lazyrep.last_replica");
+    try (Connection waiter = cluster.connect()) {
+      Sql.execute(waiter, "SET lazyrep.replica = '" + replicaId + "'");
+      // The time prevents a replay.
+      Sql.execute(waiter, "BEGIN; SELECT clock_timestamp()");
+      assertThat(commitAheadOf(cluster, holder, waiter, sql + "; COMMIT"))
+          .as("the SQLSTATE of %s on a snapshot from before the commit of %s", sql, holderSql)
+          .isEqualTo("40001");
+    }
   }
 
   private static boolean hasWaiter(Connection observer, String query) {
