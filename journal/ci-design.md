@@ -48,7 +48,7 @@ transactions a second, and the benchmark declared the run invalid because 9% and
 needs about four cores, and tests with the on-sale get eight. Their rate and limits are unchanged.
 
 Two attempts at a whole run, on the same VM with 50 to 58% steal time, finished 2 of 432 tasks in six minutes and 7 of 443 in eight. The
-tasks then ran from two queues at once. `durations.tsv` has those times, which are about three times those of an idle machine.
+tasks then ran from two queues at once.
 Under that load, these tests failed, apparently for their deadlines:
 
 | test | evidence |
@@ -59,6 +59,10 @@ Under that load, these tests failed, apparently for their deadlines:
 | `test_group_waits_for_unrelated_lock` | Updates took up to 7.6 s, and the test asserts 6 s. |
 | Three Python tests of online imports | The import took longer than their timeouts. |
 | `MemoryBudgetTest` twice, `EmbeddedEngineTest` once | Statements that fill a heap got `57P03`. The cause is not traced. Both classes passed later on four cores, with less load. |
+
+On an idle 32-core machine, a whole run of 523 tasks took 1,941 s and 28,908 s of CPU time. It showed two faults of the tests. jqwik reports
+a class without its package, so six classes counted as missing. And without load no reader was queued for long enough to start inside a
+parallel batch, so the injected fault of `ParallelApplyFaultTest` had no effect in 60 rounds. Sleeping clients now force that.
 
 ## Intermittent tests
 

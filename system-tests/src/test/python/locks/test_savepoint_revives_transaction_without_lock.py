@@ -4,10 +4,10 @@ Trigger: no fault. BEGIN; pg_advisory_xact_lock; SAVEPOINT; then the first query
   timeout, and the client recovers with ROLLBACK TO, as pgjdbc's autosave and nested transactions of ORMs do. Any other
   transaction has committed since the SAVEPOINT.
 Expected: the lock precedes the savepoint, so it is still held. An error of the ROLLBACK TO is also allowed.
-Former cause: the cancel arrives while SnapshotRenewal replays the transaction, and its old attempt has ended.
+Former cause: the cancel arrives while TransactionReplay replays the transaction, and its old attempt has ended.
   Pipeline.reportFailure finds that no savepoint can recover, and releases the transaction's locks. But
   BatchExecution.fail sets abortError only if needsReplay is set, so ROLLBACK TO starts another replay.
-  SnapshotRenewal.onLockCall answers its lock calls from the history, and takes no lock.
+  TransactionReplay.onLockCall answers its lock calls from the history, and takes no lock.
 """
 
 import collections
