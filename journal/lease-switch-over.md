@@ -31,3 +31,14 @@ The host took 21 to 483 CPU-seconds from a run.
 |---|---|---|
 | c02c6b92 | 36,433; 46,474; 46,445 | 121; 101; 103 |
 | The lease turned on, before any change above | 39,095; 27,780; 31,506 | 130; 140; 140 |
+
+A second series, with 13 to 158 CPU-seconds taken from a run, also ran TPC-B at scale 10 and `READ COMMITTED` on 3 replicas
+(`pgbench -M prepared -c 32 -j 4 -T 8` after 12 s of warm-up). No run had an anomaly or a failed transaction.
+
+| commit | on-sale | a dispatcher's CPU, µs | TPC-B |
+|---|---|---|---|
+| c02c6b92 | 45,945; 44,132; 47,055 | 104; 106; 102 | 728; 739; 742 |
+| 1c64c92a, the finished switch-over | 36,348; 46,100; 43,399 | 121; 108; 113 | 736; 631; 635 |
+
+I expected the lease to restore the 2,260 of c1b740d, and it gained nothing. No profile has been taken. The on-sale's suspects, from reading
+the code, are the barrier that confirms each later statement of a writer, the streams of `TableSet`, and a second plan for each speculation.

@@ -14,6 +14,7 @@ import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the row locks and tables that the text of a batch does not show, as in a routine. */
@@ -22,7 +23,7 @@ final class IndirectLocks {
   private final Transaction transaction;
 
   /** The {@link LockProbe} of each statement of the last batch, which can be planned again. */
-  private @Nullable IdentityHashMap<ParsedStatement, Statement> probes;
+  private @Nullable IdentityHashMap<ParsedStatement, Optional<Statement>> probes;
 
   /** The predicted tables of those statements of the last batch that have a prediction. */
   private final IdentityHashMap<ParsedStatement, TableSet> footprints = new IdentityHashMap<>(0);
@@ -135,15 +136,13 @@ final class IndirectLocks {
           || (index < resolvedCount && mayWriteRows(statement))) {
         continue;
       }
-      String code =
-          LockProbe.findPreparedText(statement, statements.subList(0, index), session.getState())
-              + (needsFootprints ? "" : session.getPrivateCode().findCode(statement));
+      List<ParsedStatement> earlierStatements = statements.subList(0, index);
       probes = probes == null ? new IdentityHashMap<>() : probes;
+      Optional<Statement> probe =
+          probes.computeIfAbsent(
+              statement, key -> createProbe(key, earlierStatements, needsFootprints));
       Analysis analysis =
-          RowLocking.scanText(code) != RowLocking.NONE
-              ? Analysis.UNKNOWN_LOCKING
-              : analyses.findProbeAnalysis(
-                  probes.computeIfAbsent(statement, key -> LockProbe.createProbe(key, code)));
+          probe.isEmpty() ? Analysis.UNKNOWN_LOCKING : analyses.findProbeAnalysis(probe.get());
       isKnown &= analysis != null;
       hasProbedLock |= analysis != null && analysis.locksRows();
       if (needsFootprints
@@ -154,6 +153,19 @@ final class IndirectLocks {
       }
     }
     return isKnown;
+  }
+
+  /** Returns nothing if the code that no replica has indexed has a locking clause. */
+  private Optional<Statement> createProbe(
+      ParsedStatement statement,
+      List<ParsedStatement> earlierStatements,
+      boolean omitsPrivateCode) {
+    String code =
+        LockProbe.findPreparedText(statement, earlierStatements, session.getState())
+            + (omitsPrivateCode ? "" : session.getPrivateCode().findCode(statement));
+    return RowLocking.scanText(code) == RowLocking.NONE
+        ? Optional.of(LockProbe.createProbe(statement, code))
+        : Optional.empty();
   }
 
   private static boolean mayLockRows(ParsedStatement statement) {

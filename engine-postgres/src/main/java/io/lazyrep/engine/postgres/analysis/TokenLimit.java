@@ -26,18 +26,21 @@ public final class TokenLimit {
     if ((long) text.length() * TOKEN_BYTES <= budget.getLimitBytes()) {
       return null;
     }
-    long byteCount = countTokens(text, 0) * TOKEN_BYTES;
+    long byteCount = countTokens(text, 0, budget.getLimitBytes() / TOKEN_BYTES) * TOKEN_BYTES;
     return byteCount <= budget.getLimitBytes()
         ? null
         : budget.createRefusal("the tokens of a statement on the replica", byteCount);
   }
 
-  private static long countTokens(String text, int depth) {
+  /** Stops counting above {@code maxCount}. */
+  private static long countTokens(String text, int depth, long maxCount) {
     long count = 0;
     SqlLexer lexer = new SqlLexer(text);
-    for (Token token = lexer.readToken(); token != null; token = lexer.readToken()) {
+    for (Token token = lexer.readToken();
+        token != null && count <= maxCount;
+        token = lexer.readToken()) {
       boolean mayBeCode = token.type() == Token.Type.STRING && depth < MAX_STRING_DEPTH;
-      count += 1 + (mayBeCode ? countTokens(token.value(), depth + 1) : 0);
+      count += 1 + (mayBeCode ? countTokens(token.value(), depth + 1, maxCount - count) : 0);
     }
     return count;
   }
