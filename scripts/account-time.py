@@ -50,12 +50,15 @@ def classify_processes(directory):
     processes = read_processes()
     classes = {}
     for process_id, (parent_id, command) in processes.items():
-        parent_command = processes.get(parent_id, (0, ""))[1]
+        grandparent_id, parent_command = processes.get(parent_id, (0, ""))
+        # A replica's directory is in the command of its agent, and a peer's in that of its postmaster.
+        owner_command = processes.get(grandparent_id, (0, ""))[1] + parent_command
         if directory in command and (node := re.search(r"java .*--id (([a-z]+)-\d+)", command)):
             classes[process_id] = node[2].replace("replica", "agent"), node[1]
         elif directory in command and re.search(r"java .* bench on-sale", command):
             classes[process_id] = "driver", "driver"
-        elif directory in parent_command and (node := re.search(r"postgres .*/(replica-\d+|primary|standby\d+)", parent_command)):
+        elif command.startswith("postgres: ") and (
+                node := re.search(re.escape(directory) + r".*?(replica-\d+|primary|standby\d+)", owner_command)):
             is_applier = re.search("lazyrep_agent|startup|walreceiver|walsender", command)
             is_executor = re.search(r"\[local\]|127\.0\.0\.1\(", command)
             classes[process_id] = "pg-apply" if is_applier else "pg-execute" if is_executor else "pg-other", node[1]
