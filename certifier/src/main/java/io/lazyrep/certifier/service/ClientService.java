@@ -121,7 +121,7 @@ final class ClientService {
 
   private void proposeCommand(Command command) {
     if (leadership != null) {
-      leadership.proposals.addRequest(new LogEntry.Request(LogEntry.NO_CLIENT, 0, command));
+      leadership.proposals.addRequest(new LogEntry.Request(LogEntry.NO_CLIENT, 0, command), 0);
     }
   }
 
@@ -185,9 +185,9 @@ final class ClientService {
       } else if (request instanceof CertifierRequest.ReadBarrier barrier) {
         answerBarrier(link, barrier);
       } else if (request instanceof CertifierRequest.Submit submit) {
-        if (leadership != null && leadership.term == submit.term()) {
-          handleSubmit(link, submit, leadership);
-        }
+        handleSubmit(link, submit, 0);
+      } else if (request instanceof CertifierRequest.PacedSubmit paced) {
+        handleSubmit(link, paced.submit(), paced.entryIntervalNanos());
       } else if (request.equals(CertifierRequest.Heartbeat.PROBE)) {
         announceLeadership(link);
       } else if (request instanceof CertifierRequest.Heartbeat heartbeat) {
@@ -198,7 +198,11 @@ final class ClientService {
     }
 
     private void handleSubmit(
-        Link<CertifierResponse> link, CertifierRequest.Submit submit, Leadership current) {
+        Link<CertifierResponse> link, CertifierRequest.Submit submit, long entryIntervalNanos) {
+      Leadership current = leadership;
+      if (current == null || current.term != submit.term()) {
+        return;
+      }
       if (submit.command() instanceof Command.ReportHeapSize report) {
         current.uploads.recordHeapSize(report);
         link.send(new CertifierResponse.Applied(submit.requestId(), new CommandResult.Done()));
@@ -206,7 +210,8 @@ final class ClientService {
       }
       recordTime(current);
       Command command = admitCommand(submit.command(), current);
-      current.proposals.addRequest(new LogEntry.Request(clientId, submit.requestId(), command));
+      current.proposals.addRequest(
+          new LogEntry.Request(clientId, submit.requestId(), command), entryIntervalNanos);
     }
 
     private void answerBarrier(Link<CertifierResponse> link, CertifierRequest.ReadBarrier request) {

@@ -1,6 +1,6 @@
 package io.lazyrep.certifier.service;
 
-import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.DeadlineTimer;
 import io.lazyrep.core.runtime.PacingInterval;
 import io.lazyrep.core.runtime.Scheduler;
 import java.time.Duration;
@@ -9,12 +9,12 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Batches the commands of one leader term into log entries. An idle leader proposes at once. While
- * entries are in flight, the next one follows at an interval, so a command waits at most that long,
- * and the number of entries does not grow with the load. See journal/leader-load.md.
+ * Batches the commands of one leader term into log entries. Each command states how long after the
+ * previous entry its own may be proposed, and the shortest of these intervals applies
+ * (journal/pacing.md). While entries are in flight, the interval has a minimum, so that their
+ * number does not grow with the load (journal/leader-load.md).
  */
 final class ProposalQueue {
   private static final int ENTRY_BYTES = 512 << 10;
@@ -25,7 +25,8 @@ final class ProposalQueue {
   private final Consumer<byte[]> proposer;
   private final CertifierMetrics metrics;
   private final int maxEntriesInFlight;
-  private final PacingInterval interval;
+  private final PacingInterval overlapInterval;
+  private final DeadlineTimer timer;
   private final Deque<LogEntry.Request> requests = new ArrayDeque<>();
 
   /** When each entry in flight was proposed. */
@@ -33,8 +34,10 @@ final class ProposalQueue {
 
   private long queuedBytes;
   private long firstRequestNanoTime;
-  private boolean isScheduled;
-  private @Nullable Cancellable timer;
+  private long lastProposalNanoTime;
+
+  /** The shortest one among {@link #requests}. */
+  private long requestedIntervalNanos = Long.MAX_VALUE;
 
   ProposalQueue(
       Scheduler scheduler,
@@ -46,7 +49,9 @@ final class ProposalQueue {
     this.proposer = proposer;
     this.metrics = metrics;
     this.maxEntriesInFlight = maxEntriesInFlight;
-    interval = new PacingInterval(minInterval.toNanos(), ENTRIES_PER_ROUND_TRIP);
+    overlapInterval = new PacingInterval(minInterval.toNanos(), ENTRIES_PER_ROUND_TRIP);
+    timer = new DeadlineTimer(scheduler, this::proposeEntries);
+    lastProposalNanoTime = scheduler.getNanoTime();
   }
 
   /** Whether the caller must stop adding writesets. */
@@ -54,20 +59,18 @@ final class ProposalQueue {
     return queuedBytes >= CAPACITY_BYTES;
   }
 
-  void addRequest(LogEntry.Request request) {
+  /** The entry of {@code request} may wait until {@code intervalNanos} after the previous one. */
+  void addRequest(LogEntry.Request request, long intervalNanos) {
     if (requests.isEmpty()) {
       firstRequestNanoTime = scheduler.getNanoTime();
     }
     requests.add(request);
     queuedBytes += request.estimateBytes();
-    if (!isScheduled && timer == null && proposalNanoTimes.size() < maxEntriesInFlight) {
+    long allowedNanos = queuedBytes < ENTRY_BYTES ? intervalNanos : 0;
+    if (allowedNanos < requestedIntervalNanos) {
+      requestedIntervalNanos = allowedNanos;
       // The other requests of this loop iteration join the entry.
-      isScheduled = true;
-      scheduler.execute(
-          () -> {
-            isScheduled = false;
-            proposeEntries();
-          });
+      scheduler.execute(this::proposeEntries);
     }
   }
 
@@ -76,7 +79,7 @@ final class ProposalQueue {
     for (int count = 0; count < entryCount; count++) {
       long replicationNanos = scheduler.getNanoTime() - proposalNanoTimes.removeFirst();
       metrics.recordReplication(replicationNanos);
-      interval.recordRoundTrip(replicationNanos);
+      overlapInterval.recordRoundTrip(replicationNanos);
     }
     proposeEntries();
   }
@@ -89,30 +92,17 @@ final class ProposalQueue {
 
   private void proposeEntries() {
     while (!requests.isEmpty() && proposalNanoTimes.size() < maxEntriesInFlight) {
-      long delayNanos =
-          proposalNanoTimes.isEmpty()
-              ? 0
-              : proposalNanoTimes.getLast() + interval.getNanos() - scheduler.getNanoTime();
-      if (delayNanos > 0) {
-        if (timer == null) {
-          timer = scheduler.schedule(Duration.ofNanos(delayNanos), this::onTimer);
-        }
+      long intervalNanos =
+          Math.max(
+              requestedIntervalNanos, proposalNanoTimes.isEmpty() ? 0 : overlapInterval.getNanos());
+      if (!timer.checkDeadline(lastProposalNanoTime + intervalNanos)) {
         return;
       }
       proposeEntry();
     }
   }
 
-  private void onTimer() {
-    timer = null;
-    proposeEntries();
-  }
-
   private void proposeEntry() {
-    if (timer != null) {
-      timer.cancel();
-      timer = null;
-    }
     List<LogEntry.Request> batch = new ArrayList<>();
     long batchBytes = 0;
     while (!requests.isEmpty() && batchBytes < ENTRY_BYTES) {
@@ -120,9 +110,11 @@ final class ProposalQueue {
       batch.add(requests.removeFirst());
     }
     queuedBytes -= batchBytes;
+    requestedIntervalNanos = requests.isEmpty() ? Long.MAX_VALUE : 0;
     long now = scheduler.getNanoTime();
     metrics.recordQueueing(now - firstRequestNanoTime);
     firstRequestNanoTime = now;
+    lastProposalNanoTime = now;
     proposalNanoTimes.add(now);
     proposer.accept(LogEntry.CODEC.encode(new LogEntry(batch)));
   }

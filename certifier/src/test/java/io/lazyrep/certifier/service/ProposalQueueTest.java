@@ -50,11 +50,50 @@ class ProposalQueueTest {
     assertThat(entries).containsExactly(List.of(1L));
   }
 
+  @Test
+  void pacedRequestsShareAnEntryAfterTheirInterval() {
+    addPacedRequest(1, 100);
+    addPacedRequest(2, 100);
+    assertThat(entries).isEmpty();
+
+    network.runFor(Duration.ofMillis(100));
+    assertThat(entries).containsExactly(List.of(1L, 2L));
+  }
+
+  @Test
+  void shortestIntervalOfTheWaitingRequestsApplies() {
+    addPacedRequest(1, 500);
+    addPacedRequest(2, 40);
+    addPacedRequest(3, 500);
+    network.runFor(Duration.ofMillis(10));
+    assertThat(entries).containsExactly(List.of(1L, 2L, 3L));
+
+    queue.onEntriesCommitted(1);
+    addPacedRequest(4, 500);
+    assertThat(entries).hasSize(1);
+    addPacedRequest(5, 0);
+    assertThat(entries).endsWith(List.of(4L, 5L));
+  }
+
+  @Test
+  void pacedRequestAfterAnIdleIntervalIsProposedAtOnce() {
+    network.runFor(Duration.ofMillis(100));
+    addPacedRequest(1, 100);
+    assertThat(entries).containsExactly(List.of(1L));
+  }
+
   /** Adds one request every 11 ms. */
   private void addRequests(long firstId, long lastId) {
     for (long requestId = firstId; requestId <= lastId; requestId++) {
-      queue.addRequest(new LogEntry.Request(1, requestId, new Command.ReadCounters()));
-      network.runFor(Duration.ofMillis(11));
+      addPacedRequest(requestId, 0);
     }
+  }
+
+  /** Takes 11 ms. */
+  private void addPacedRequest(long requestId, long intervalMillis) {
+    queue.addRequest(
+        new LogEntry.Request(1, requestId, new Command.ReadCounters()),
+        Duration.ofMillis(intervalMillis).toNanos());
+    network.runFor(Duration.ofMillis(11));
   }
 }

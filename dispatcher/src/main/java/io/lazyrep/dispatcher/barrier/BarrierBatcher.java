@@ -27,8 +27,12 @@ public final class BarrierBatcher {
     int cancelledCount;
     boolean isSendAwaited;
 
-    Round(long number) {
+    /** The shortest one that this loop has passed to the feed. */
+    long intervalNanos;
+
+    Round(long number, long intervalNanos) {
       this.number = number;
+      this.intervalNanos = intervalNanos;
     }
   }
 
@@ -71,6 +75,7 @@ public final class BarrierBatcher {
   private long lastGrantNumber;
   private Consumer<LeaseGrant> grantListener = grant -> {};
   private final CommitRates rates = new CommitRates();
+  private final LatencyBudget budget;
 
   public BarrierBatcher(
       Scheduler scheduler, BarrierFeed feed, VersionVector versions, CommitHistory history) {
@@ -78,20 +83,25 @@ public final class BarrierBatcher {
     this.feed = feed;
     this.versions = versions;
     this.history = history;
+    budget = new LatencyBudget(scheduler.getNanoTime());
     feed.subscribe(scheduler, this::onBarrier);
   }
 
   /** Runs {@code callback} once the vector includes every commit that preceded this call. */
   public Cancellable await(Runnable callback) {
-    return await(null, callback);
+    return await(false, null, callback);
   }
 
   /**
    * Also runs {@code sendCallback}, at most once and before {@code callback}, when the round is
    * sent. The callers of a round then start their requests together, so that these share packets.
+   *
+   * @param isPaced whether the round may be delayed within the {@link LatencyBudget}
    */
-  public Cancellable await(@Nullable Runnable sendCallback, Runnable callback) {
-    Round round = InjectedFault.SKIP_BARRIER.isEnabled() ? skipRound() : joinNextRound();
+  public Cancellable await(boolean isPaced, @Nullable Runnable sendCallback, Runnable callback) {
+    long intervalNanos = isPaced ? budget.allotRoundInterval() : 0;
+    Round round =
+        InjectedFault.SKIP_BARRIER.isEnabled() ? skipRound() : joinNextRound(intervalNanos);
     Waiter waiter = new Waiter(round, sendCallback, callback);
     round.waiters.add(waiter);
     if (sendCallback != null && !round.isSendAwaited) {
@@ -127,6 +137,10 @@ public final class BarrierBatcher {
   /** The median time from the sending of a round to its answer on this loop. */
   public long getRoundTripNanos() {
     return roundTrip.getNanos();
+  }
+
+  public LatencyBudget getBudget() {
+    return budget;
   }
 
   public CommitRates getRates() {
@@ -174,9 +188,15 @@ public final class BarrierBatcher {
     }
   }
 
-  private Round joinNextRound() {
-    if (openRounds.isEmpty() || openRounds.getLast().number != feed.getNextRound()) {
-      openRounds.add(new Round(feed.requestRound()));
+  private Round joinNextRound(long intervalNanos) {
+    Round last = openRounds.peekLast();
+    if (last == null || last.number != feed.getNextRound() || intervalNanos < last.intervalNanos) {
+      long number = feed.requestRound(intervalNanos);
+      if (last != null && last.number == number) {
+        last.intervalNanos = intervalNanos;
+      } else {
+        openRounds.add(new Round(number, intervalNanos));
+      }
     }
     return openRounds.getLast();
   }
@@ -185,9 +205,9 @@ public final class BarrierBatcher {
   private Round skipRound() {
     if (versions.getCommittedVersion() == 0
         || scheduler.getNanoTime() - lastAnswerNanos > 1_000_000_000) {
-      return joinNextRound();
+      return joinNextRound(0);
     }
-    Round round = new Round(0);
+    Round round = new Round(0, 0);
     scheduler.execute(() -> releaseWaiters(round));
     return round;
   }
@@ -198,6 +218,7 @@ public final class BarrierBatcher {
     roundTrip.addSample(lastAnswerNanos - sendNanos);
     versions.merge(barrier);
     rates.addBarrier(barrier, lastAnswerNanos);
+    budget.update(lastAnswerNanos, rates.getCommitsPerSecond());
     history.addSample(barrier.committedVersion(), lastAnswerNanos);
     reportGrants(barrier.grants());
     updateLease(roundNumber, barrier.lease());

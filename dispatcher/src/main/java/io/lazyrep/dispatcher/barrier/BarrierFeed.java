@@ -2,9 +2,9 @@ package io.lazyrep.dispatcher.barrier;
 
 import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.message.Barrier;
+import io.lazyrep.core.runtime.DeadlineTimer;
 import io.lazyrep.core.runtime.PacingInterval;
 import io.lazyrep.core.runtime.Scheduler;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -23,6 +23,7 @@ public final class BarrierFeed {
   private static final long MIN_INTERVAL_NANOS = 1_000_000;
 
   private static final int ROUNDS_PER_ROUND_TRIP = 3;
+  private static final long NOT_REQUESTED = Long.MAX_VALUE;
 
   /** The part of {@link CertifierClient} that a feed uses. */
   @FunctionalInterface
@@ -55,14 +56,16 @@ public final class BarrierFeed {
   // Written under the lock.
   private List<Subscriber> subscribers = List.of();
   private volatile long nextRound = 1;
-  private boolean isRoundRequested;
+
+  /** The shortest interval among the requests for {@link #nextRound}. */
+  private volatile long requestedIntervalNanos = NOT_REQUESTED;
+
   private List<Runnable> sendListeners = new ArrayList<>();
 
   // Confined to the scheduler.
-  private final PacingInterval interval =
+  private final PacingInterval overlapInterval =
       new PacingInterval(MIN_INTERVAL_NANOS, ROUNDS_PER_ROUND_TRIP);
-  private boolean isSendPending;
-  private boolean isTimerRunning;
+  private final DeadlineTimer timer;
   private int inFlightCount;
   private long lastSendNanos;
 
@@ -74,6 +77,8 @@ public final class BarrierFeed {
   BarrierFeed(Scheduler scheduler, Source source) {
     this.scheduler = scheduler;
     this.source = source;
+    lastSendNanos = scheduler.getNanoTime();
+    timer = new DeadlineTimer(scheduler, this::sendIfDue);
   }
 
   /** {@code listener} runs on {@code loop} for each round that is sent after this call. */
@@ -88,21 +93,21 @@ public final class BarrierFeed {
     return nextRound;
   }
 
-  /** Returns {@link #getNextRound}, and ensures that this round is sent. */
-  long requestRound() {
+  /**
+   * Returns {@link #getNextRound}, and ensures that this round is sent. It may wait until {@code
+   * intervalNanos} after the previous one.
+   */
+  long requestRound(long intervalNanos) {
     long round;
     synchronized (this) {
       round = nextRound;
-      if (isRoundRequested) {
+      // The loops' budgets differ slightly, which is not worth a wake-up.
+      if (intervalNanos >= requestedIntervalNanos / 2) {
         return round;
       }
-      isRoundRequested = true;
+      requestedIntervalNanos = intervalNanos;
     }
-    scheduler.execute(
-        () -> {
-          isSendPending = true;
-          sendIfDue();
-        });
+    scheduler.execute(this::sendIfDue);
     return round;
   }
 
@@ -118,20 +123,15 @@ public final class BarrierFeed {
   }
 
   private void sendIfDue() {
-    if (!isSendPending || inFlightCount >= MAX_ROUNDS_IN_FLIGHT) {
+    long intervalNanos = requestedIntervalNanos;
+    if (intervalNanos == NOT_REQUESTED || inFlightCount >= MAX_ROUNDS_IN_FLIGHT) {
       return;
     }
-    long delayNanos = lastSendNanos + interval.getNanos() - scheduler.getNanoTime();
-    if (inFlightCount == 0 || delayNanos <= 0) {
+    if (inFlightCount > 0) {
+      intervalNanos = Math.max(intervalNanos, overlapInterval.getNanos());
+    }
+    if (timer.checkDeadline(lastSendNanos + intervalNanos)) {
       sendRound();
-    } else if (!isTimerRunning) {
-      isTimerRunning = true;
-      scheduler.schedule(
-          Duration.ofNanos(delayNanos),
-          () -> {
-            isTimerRunning = false;
-            sendIfDue();
-          });
     }
   }
 
@@ -142,13 +142,12 @@ public final class BarrierFeed {
     synchronized (this) {
       round = nextRound;
       nextRound = round + 1;
-      isRoundRequested = false;
+      requestedIntervalNanos = NOT_REQUESTED;
       recipients = subscribers;
       listeners = sendListeners;
       sendListeners = new ArrayList<>();
     }
     listeners.forEach(Runnable::run);
-    isSendPending = false;
     inFlightCount++;
     long sendNanos = scheduler.getNanoTime();
     lastSendNanos = sendNanos;
@@ -160,7 +159,7 @@ public final class BarrierFeed {
         knownVersion,
         barrier -> {
           inFlightCount--;
-          interval.recordRoundTrip(scheduler.getNanoTime() - sendNanos);
+          overlapInterval.recordRoundTrip(scheduler.getNanoTime() - sendNanos);
           for (Subscriber recipient : recipients) {
             recipient.knownVersion = Math.max(recipient.knownVersion, barrier.committedVersion());
             recipient.loop.execute(() -> recipient.listener.onBarrier(round, sendNanos, barrier));

@@ -2,6 +2,7 @@ package io.lazyrep.dispatcher.commit;
 
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.writeset.TransactionId;
@@ -21,6 +22,7 @@ public final class Certification implements Submission {
   private final Attempt attempt;
   private final Writeset writeset;
   private final boolean awaitsVerdict;
+  private final boolean isPaced;
 
   private final Listener listener;
   private final TransactionId id;
@@ -31,6 +33,8 @@ public final class Certification implements Submission {
   /**
    * Prepares the submission of what {@code attempt} has finished with. Without a writeset it
    * submits an empty one, which gives {@code revealedId} a verdict.
+   *
+   * @param isPaced whether its log entry may be delayed within the latency budget
    */
   public Certification(
       ClusterAccess cluster,
@@ -38,7 +42,9 @@ public final class Certification implements Submission {
       Attempt attempt,
       @Nullable TransactionId revealedId,
       Outcome.Finished finished,
+      boolean isPaced,
       Listener listener) {
+    this.isPaced = isPaced;
     this.cluster = cluster;
     this.session = session;
     this.attempt = attempt;
@@ -67,11 +73,10 @@ public final class Certification implements Submission {
     submission =
         cluster
             .certifier()
-            .certify(
-                id,
-                writeset,
-                session.getId(),
-                session.getLocks().getAdvisoryLocks(),
+            .certifyPaced(
+                new Command.Certify(
+                    id, writeset, session.getId(), session.getLocks().getAdvisoryLocks()),
+                isPaced ? cluster.barriers().getBudget().allotEntryInterval() : 0,
                 verdict -> session.getGuard().execute(() -> onVerdict(verdict)));
   }
 

@@ -95,7 +95,9 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
     arrivalNanos = cluster.getNanoTime();
     previousSubmissionNumber = session.getCommits().getLastNumber();
     transaction.recordBatchArrival(arrivalNanos);
-    machine = new ExecutionStateMachine(cluster.scheduler(), cluster.metrics());
+    machine =
+        new ExecutionStateMachine(
+            cluster.scheduler(), cluster.metrics(), cluster.barriers().getBudget());
     preconditions =
         new Preconditions(
             cluster,

@@ -85,7 +85,14 @@ final class CommitHandler implements HomeSubmission.Listener, LocalCommit.Listen
               source.isUnderLease() && finished.writeset() != null
                   ? new HomeSubmission(
                       cluster, cluster.leases(), session, source, revealedId, finished, this)
-                  : new Certification(cluster, session, source, revealedId, finished, this);
+                  : new Certification(
+                      cluster,
+                      session,
+                      source,
+                      revealedId,
+                      finished,
+                      !preconditions.hasPossibleWaiters(),
+                      this);
           machine.transitionTo(new Certifying(state, certification));
           certification.submit();
         });

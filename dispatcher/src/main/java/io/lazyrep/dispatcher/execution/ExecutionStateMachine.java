@@ -1,6 +1,7 @@
 package io.lazyrep.dispatcher.execution;
 
 import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.dispatcher.barrier.LatencyBudget;
 import io.lazyrep.dispatcher.execution.ExecutionState.Phase;
 import io.lazyrep.dispatcher.model.DispatcherMetrics;
 import io.lazyrep.dispatcher.model.Stage;
@@ -11,12 +12,14 @@ final class ExecutionStateMachine {
 
   private final Scheduler scheduler;
   private final DispatcherMetrics metrics;
+  private final LatencyBudget budget;
   private ExecutionState state = INITIAL_STATE;
   private long stageStartNanos;
 
-  ExecutionStateMachine(Scheduler scheduler, DispatcherMetrics metrics) {
+  ExecutionStateMachine(Scheduler scheduler, DispatcherMetrics metrics, LatencyBudget budget) {
     this.scheduler = scheduler;
     this.metrics = metrics;
+    this.budget = budget;
   }
 
   ExecutionState getState() {
@@ -45,6 +48,9 @@ final class ExecutionStateMachine {
       long nowNanos = scheduler.getNanoTime();
       if (stage != null) {
         metrics.recordStage(stage, nowNanos - stageStartNanos);
+        if (stage != Stage.ADMISSION && stage != Stage.QUEUE) {
+          budget.recordStage(nowNanos - stageStartNanos);
+        }
       }
       stageStartNanos = nowNanos;
     }

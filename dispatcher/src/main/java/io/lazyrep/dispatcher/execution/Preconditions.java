@@ -273,11 +273,23 @@ final class Preconditions implements BatchWaits {
         || !batch.getStatements().stream().allMatch(ParsedStatement::touchesNoTable);
   }
 
+  /** Whether a delay of the transaction can delay others, although it holds no row lock at home. */
+  boolean hasPossibleWaiters() {
+    return transaction.contention.hasPermit()
+        || transaction.contention.isContended()
+        || session.getLocks().hasAnyLock();
+  }
+
   void awaitBarrier() {
     hasEarlyBarrier = false;
     machine.transitionTo(Phase.AWAITING_BARRIER);
     setTimedWait(
-        cluster.barriers().await(barrierSendCallback, this::onBarrier),
+        cluster
+            .barriers()
+            .await(
+                !transaction.hasStarted() && !hasPossibleWaiters(),
+                barrierSendCallback,
+                this::onBarrier),
         cluster.timeouts().startNanos(),
         ClusterErrors.NO_QUORUM);
   }

@@ -63,6 +63,37 @@ class BarrierFeedTest {
     assertThat(requests).extracting(Request::knownVersion).containsExactly(0L, 7L, 0L);
   }
 
+  @Test
+  void pacedRoundWaitsForItsIntervalAndNoLonger() {
+    feed.requestRound(Duration.ofMillis(100).toNanos());
+    network.runFor(Duration.ofMillis(90));
+    assertThat(requests).isEmpty();
+
+    network.runFor(Duration.ofMillis(20));
+    assertThat(requests).hasSize(1);
+  }
+
+  @Test
+  void unpacedCallerEndsTheWaitOfPacedOnesOnItsLoop() {
+    for (int count = 0; count < 1000; count++) {
+      first.barriers().getBudget().recordStage(10_000_000);
+    }
+    network.runFor(Duration.ofNanos(LatencyBudget.WINDOW_NANOS));
+    first.barriers().await(() -> {});
+    network.runFor(Duration.ofNanos(1000));
+    requests.get(0).callback().accept(new Barrier(7, 0, Map.of()));
+    network.runFor(Duration.ofNanos(1000));
+
+    first.barriers().await(true, null, () -> released.add("paced"));
+    network.runFor(Duration.ofNanos(1000));
+    assertThat(requests).hasSize(1);
+
+    first.barriers().await(() -> released.add("unpaced"));
+    network.runFor(Duration.ofNanos(1000));
+    answerRequest(1, 8);
+    assertThat(released).containsExactly("paced", "unpaced");
+  }
+
   private Loop createLoop() {
     VersionVector versions = new VersionVector();
     return new Loop(new BarrierBatcher(scheduler, feed, versions, new CommitHistory()), versions);

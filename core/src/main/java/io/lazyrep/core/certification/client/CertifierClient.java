@@ -96,6 +96,16 @@ public interface CertifierClient extends AutoCloseable {
       List<LockName> requiredLocks,
       Consumer<Verdict> callback);
 
+  /**
+   * As {@link #certify}, but the leader may delay the log entry until {@code entryIntervalNanos}
+   * after its previous one.
+   */
+  default Submission certifyPaced(
+      Command.Certify command, long entryIntervalNanos, Consumer<Verdict> callback) {
+    return certify(
+        command.id(), command.writeset(), command.session(), command.requiredLocks(), callback);
+  }
+
   /** Certifies the writeset of a transaction that has run under the lease. */
   Submission certifyAtHome(Command.Certify command, HomeOrigin origin, Consumer<Verdict> callback);
 

@@ -19,9 +19,11 @@ final class CommandSender {
     private final long id = ++lastRequestId;
     private final Command command;
     private final Consumer<CommandResult> callback;
+    private final long entryIntervalNanos;
     private int transmissionCount;
 
-    private Request(Command command, Consumer<CommandResult> callback) {
+    private Request(Command command, long entryIntervalNanos, Consumer<CommandResult> callback) {
+      this.entryIntervalNanos = entryIntervalNanos;
       this.command = command;
       this.callback = callback;
     }
@@ -51,7 +53,12 @@ final class CommandSender {
   }
 
   Request submit(Command command, Consumer<CommandResult> callback) {
-    Request request = new Request(command, callback);
+    return submit(command, 0, callback);
+  }
+
+  /** For {@code entryIntervalNanos}, see {@link CertifierRequest.PacedSubmit}. */
+  Request submit(Command command, long entryIntervalNanos, Consumer<CommandResult> callback) {
+    Request request = new Request(command, entryIntervalNanos, callback);
     unsent.put(request.id, request);
     sendRequests();
     return request;
@@ -63,7 +70,12 @@ final class CommandSender {
       Request request = unsent.pollFirstEntry().getValue();
       unanswered.put(request.id, request);
       request.transmissionCount++;
-      leader.send(new CertifierRequest.Submit(links.getLeaderTerm(), request.id, request.command));
+      CertifierRequest.Submit submit =
+          new CertifierRequest.Submit(links.getLeaderTerm(), request.id, request.command);
+      leader.send(
+          request.entryIntervalNanos > 0 && request.transmissionCount == 1
+              ? new CertifierRequest.PacedSubmit(submit, request.entryIntervalNanos)
+              : submit);
     }
   }
 

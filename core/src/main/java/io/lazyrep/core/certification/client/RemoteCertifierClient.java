@@ -99,15 +99,21 @@ public final class RemoteCertifierClient implements CertifierClient {
       SessionId session,
       List<LockName> requiredLocks,
       Consumer<Verdict> callback) {
-    Command.Certify command = new Command.Certify(id, writeset, session, requiredLocks);
-    return new WritesetSubmission(reactor, commands, command, Command.class::cast, callback);
+    return certifyPaced(new Command.Certify(id, writeset, session, requiredLocks), 0, callback);
+  }
+
+  @Override
+  public Submission certifyPaced(
+      Command.Certify command, long entryIntervalNanos, Consumer<Verdict> callback) {
+    return new WritesetSubmission(
+        reactor, commands, command, entryIntervalNanos, Command.class::cast, callback);
   }
 
   @Override
   public Submission certifyAtHome(
       Command.Certify command, HomeOrigin origin, Consumer<Verdict> callback) {
     return new WritesetSubmission(
-        reactor, commands, command, payload -> new Command.AtHome(origin, payload), callback);
+        reactor, commands, command, 0, payload -> new Command.AtHome(origin, payload), callback);
   }
 
   @Override

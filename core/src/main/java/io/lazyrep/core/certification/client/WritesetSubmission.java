@@ -46,6 +46,7 @@ final class WritesetSubmission implements CertifierClient.Submission {
       Scheduler scheduler,
       CommandSender sender,
       Command.Certify command,
+      long entryIntervalNanos,
       Function<WritesetCommand, Command> wrapper,
       Consumer<Verdict> callback) {
     this.scheduler = scheduler;
@@ -54,7 +55,9 @@ final class WritesetSubmission implements CertifierClient.Submission {
     this.wrapper = wrapper;
     this.callback = callback;
     if (command.writeset().estimateBytes() <= FRAGMENT_BYTES) {
-      decidingRequests.add(sender.submit(wrapper.apply(command), result -> onResult(result, true)));
+      decidingRequests.add(
+          sender.submit(
+              wrapper.apply(command), entryIntervalNanos, result -> onResult(result, true)));
     } else {
       // A buffer that grows would hold the writeset twice.
       encoded = Unpooled.buffer((int) command.writeset().estimateBytes() + FRAGMENT_BYTES);

@@ -37,4 +37,7 @@ public sealed interface CertifierRequest {
     /** The {@code knownVersion} of a request that only checks locks. */
     public static final long NO_VERSIONS = Long.MAX_VALUE;
   }
+
+  /** The leader may delay the log entry until {@code entryIntervalNanos} after its previous one. */
+  record PacedSubmit(Submit submit, long entryIntervalNanos) implements CertifierRequest {}
 }
