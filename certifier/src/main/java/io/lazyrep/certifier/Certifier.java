@@ -3,8 +3,10 @@ package io.lazyrep.certifier;
 import io.lazyrep.certifier.backup.BackupManager;
 import io.lazyrep.certifier.backup.BackupStore;
 import io.lazyrep.certifier.consensus.Consensus;
+import io.lazyrep.certifier.consensus.ConsensusSettings;
 import io.lazyrep.certifier.consensus.RaftConsensus;
 import io.lazyrep.certifier.consensus.storage.FileOpener;
+import io.lazyrep.certifier.handover.HandoverMonitor;
 import io.lazyrep.certifier.service.CertifierService;
 import io.lazyrep.certifier.store.WritesetStore;
 import io.lazyrep.certifier.stream.StreamService;
@@ -24,10 +26,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,6 +53,7 @@ public final class Certifier implements RunningNode {
   private final StreamService stream;
   private final CertifierService service;
   private final BackupManager backups;
+  private final HandoverMonitor handovers;
   private volatile ClusterConfig cluster;
 
   private Certifier(NodeContext context) throws IOException {
@@ -79,6 +84,18 @@ public final class Certifier implements RunningNode {
                         snapshotWorker,
                         context.metrics()),
                 reactor)
+            .join();
+    Reactor handoverReactor = context.transport().createReactor("certifier-handover");
+    handovers =
+        CompletableFuture.supplyAsync(
+                () ->
+                    new HandoverMonitor(
+                        handoverReactor,
+                        node.id(),
+                        cluster.getNodes(Role.CERTIFIER).stream().map(NodeConfig::id).toList(),
+                        service.getConsensus(),
+                        service::handOver),
+                handoverReactor)
             .join();
     Reactor backupReactor = context.transport().createReactor("certifier-backup");
     diskMonitor = DiskMonitor.start(backupReactor, probeWorker, node.dataDirectory());
@@ -183,6 +200,14 @@ public final class Certifier implements RunningNode {
   @Override
   public void updateCluster(ClusterConfig newCluster) {
     cluster = newCluster;
+  }
+
+  @Override
+  public void drain(Duration timeout) {
+    // A handover that takes longer delays commits more than an ordinary election does.
+    long timeoutMillis =
+        Math.min(timeout.toMillis(), cluster.get(ConsensusSettings.ELECTION_TIMEOUT_MS));
+    handovers.resign().completeOnTimeout(null, timeoutMillis, TimeUnit.MILLISECONDS).join();
   }
 
   @Override

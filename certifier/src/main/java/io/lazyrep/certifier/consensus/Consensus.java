@@ -52,6 +52,12 @@ public interface Consensus extends AutoCloseable {
    */
   void setDeliveryPaused(boolean isPaused);
 
+  /**
+   * Asks {@code successorId} to start an election at once, if this node leads. It can win only with
+   * the whole log, so the caller stops proposing first. The request may have no effect.
+   */
+  void transferLeadership(String successorId);
+
   /** Returns the node that this one believes to lead. From any thread; does not block. */
   @Nullable String getLeaderId();
 

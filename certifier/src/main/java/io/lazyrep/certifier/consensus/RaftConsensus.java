@@ -5,6 +5,7 @@ import io.lazyrep.certifier.consensus.jraft.RaftContext;
 import io.lazyrep.certifier.consensus.jraft.RaftNode;
 import io.lazyrep.certifier.consensus.jraft.RaftWorkers;
 import io.lazyrep.certifier.consensus.rpc.PeerNetwork;
+import io.lazyrep.certifier.consensus.rpc.PeerRequest;
 import io.lazyrep.certifier.consensus.storage.FileOpener;
 import io.lazyrep.certifier.consensus.storage.NodeStorage;
 import io.lazyrep.certifier.consensus.storage.StorageConfig;
@@ -38,6 +39,7 @@ public final class RaftConsensus implements Consensus {
   private static final Logger LOG = LoggerFactory.getLogger(RaftConsensus.class);
   private static final int SEGMENT_BYTES = 8 << 20;
   private static final Duration REOPEN_DELAY = Duration.ofSeconds(1);
+  private static final Duration HANDOVER_REPLY_TIMEOUT = Duration.ofMinutes(1);
 
   private final String nodeId;
   private final int electionTimeoutMillis;
@@ -163,6 +165,18 @@ public final class RaftConsensus implements Consensus {
   @Override
   public void setDeliveryPaused(boolean isPaused) {
     deliveries.setPaused(isPaused);
+  }
+
+  @Override
+  public void transferLeadership(String successorId) {
+    if (deliveries.getLeaderTerm() != NO_TERM) {
+      // On the data connection, it follows the last entries.
+      network.sendDataRequest(
+          successorId,
+          new PeerRequest.HandoverRequest(deliveries.getLeaderTerm()),
+          HANDOVER_REPLY_TIMEOUT.toMillis(),
+          response -> {});
+    }
   }
 
   @Override

@@ -107,6 +107,11 @@ public final class CertifierService implements StateMachine {
     return consensus;
   }
 
+  /** Tries to make {@code successorId} the leader. May be called from any thread. */
+  public void handOver(String successorId) {
+    reactor.execute(() -> clients.handOver(successorId));
+  }
+
   @Override
   public void applyEntries(List<CommittedEntry> entries) {
     clients.onEntriesCommitted(entries.size());

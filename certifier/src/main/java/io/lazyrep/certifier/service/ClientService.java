@@ -2,6 +2,7 @@ package io.lazyrep.certifier.service;
 
 import io.lazyrep.certifier.CertifierSettings;
 import io.lazyrep.certifier.consensus.Consensus;
+import io.lazyrep.certifier.consensus.ConsensusSettings;
 import io.lazyrep.certifier.state.CertifierState;
 import io.lazyrep.core.certification.message.Barrier;
 import io.lazyrep.core.certification.message.CertifierRequest;
@@ -22,9 +23,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves the certifier's clients: their commands, their barriers and the leases of their locks. */
 final class ClientService {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientService.class);
   private static final Duration LEASE_TICK = Duration.ofMillis(100);
   private static final int MAX_ENTRIES_IN_FLIGHT = 8;
 
@@ -99,6 +103,21 @@ final class ClientService {
     }
     leadership = null;
     linksByClientId.values().forEach(this::announceLeadership);
+  }
+
+  /**
+   * Has no effect during another handover. Barriers are answered until the successor is elected.
+   */
+  void handOver(String successorId) {
+    if (leadership == null || leadership.proposals.isPaused()) {
+      return;
+    }
+    LOG.info("handing the leadership over to {}", successorId);
+    ProposalQueue proposals = leadership.proposals;
+    proposals.pause(() -> consensus.transferLeadership(successorId));
+    // The queue of an ended term is empty.
+    reactor.schedule(
+        Duration.ofMillis(cluster.get(ConsensusSettings.ELECTION_TIMEOUT_MS)), proposals::resume);
   }
 
   void onEntriesCommitted(int entryCount) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Batches the commands of one leader term into log entries. Each command states how long after the
@@ -35,6 +36,8 @@ final class ProposalQueue {
   private long queuedBytes;
   private long firstRequestNanoTime;
   private long lastProposalNanoTime;
+  private boolean isPaused;
+  private @Nullable Runnable drainListener;
 
   /** The shortest one among {@link #requests}. */
   private long requestedIntervalNanos = Long.MAX_VALUE;
@@ -84,6 +87,25 @@ final class ProposalQueue {
     proposeEntries();
   }
 
+  /**
+   * Proposes nothing until {@link #resume}, and runs {@code listener} once no entry is in flight.
+   */
+  void pause(Runnable listener) {
+    isPaused = true;
+    drainListener = listener;
+    proposeEntries();
+  }
+
+  boolean isPaused() {
+    return isPaused;
+  }
+
+  void resume() {
+    isPaused = false;
+    drainListener = null;
+    proposeEntries();
+  }
+
   /** Drops the waiting requests, which clients send again to the next leader. */
   void clear() {
     requests.clear();
@@ -91,7 +113,12 @@ final class ProposalQueue {
   }
 
   private void proposeEntries() {
-    while (!requests.isEmpty() && proposalNanoTimes.size() < maxEntriesInFlight) {
+    if (drainListener != null && proposalNanoTimes.isEmpty()) {
+      Runnable listener = drainListener;
+      drainListener = null;
+      listener.run();
+    }
+    while (!isPaused && !requests.isEmpty() && proposalNanoTimes.size() < maxEntriesInFlight) {
       long intervalNanos =
           Math.max(
               requestedIntervalNanos, proposalNanoTimes.isEmpty() ? 0 : overlapInterval.getNanos());

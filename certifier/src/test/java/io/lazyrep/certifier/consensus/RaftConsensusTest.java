@@ -8,10 +8,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -78,6 +80,26 @@ class RaftConsensusTest {
       cluster.commitValue("second", others);
       cluster.healNetwork();
       cluster.assertConvergence();
+    }
+  }
+
+  /** The long election timeout rules out other elections. */
+  @ParameterizedTest
+  @CsvSource({"3, 0", "3, 1", "5, 2"})
+  void transferElectsTheSuccessorWhileTheLeaderIsAlive(int nodeCount, int stoppedCount)
+      throws IOException {
+    Map<String, String> settings = Map.of("certifier.election_timeout_ms", "5000");
+    try (var cluster = new ConsensusCluster(directory, nodeCount, settings)) {
+      Node leader = cluster.commitValue("first");
+      cluster.assertConvergence();
+      List<String> followerIds = cluster.getOtherIds(leader.id());
+      followerIds.subList(0, stoppedCount).forEach(cluster::stopNode);
+      String successorId = followerIds.get(followerIds.size() - 1);
+
+      leader.reactor().execute(() -> leader.consensus().transferLeadership(successorId));
+      cluster.commitValue("second", List.of(successorId));
+      cluster.assertConvergence();
+      assertThat(leader.state().isLeader()).isFalse();
     }
   }
 

@@ -43,6 +43,8 @@ public final class FakeConsensusGroup {
   private Member leader;
   private long term;
   private int snapshotCount;
+  private int transferCount;
+  private boolean areTransfersEnabled = true;
   private int installedSnapshotCount;
 
   FakeConsensusGroup(SimulatedNetwork network, Path snapshotRoot) {
@@ -89,6 +91,15 @@ public final class FakeConsensusGroup {
 
   public String getLeaderId() {
     return leader.reactor.getNodeId();
+  }
+
+  /** Counts the ineffective ones too. */
+  int getTransferCount() {
+    return transferCount;
+  }
+
+  void disableTransfers() {
+    areTransfersEnabled = false;
   }
 
   Set<String> getFailedNodeIds() {
@@ -216,6 +227,15 @@ public final class FakeConsensusGroup {
     @Override
     public void setDeliveryPaused(boolean paused) {
       isPaused = paused;
+    }
+
+    @Override
+    public void transferLeadership(String successorId) {
+      assertThat(uncommitted).as("the proposals in flight at a handover").isEmpty();
+      transferCount++;
+      if (leader == this && areTransfersEnabled) {
+        elect(successorId, members.keySet());
+      }
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.lazyrep.certifier.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.certifier.consensus.storage.FaultyDisk;
+import io.lazyrep.certifier.handover.HandoverMonitor;
 import io.lazyrep.certifier.service.CertifierService;
 import io.lazyrep.certifier.store.WritesetStore;
 import io.lazyrep.certifier.stream.StreamService;
@@ -99,6 +100,12 @@ public final class SimulatedCertifiers {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  HandoverMonitor startHandoverMonitor(String nodeId) {
+    CertifierService service = nodes.get(nodeId).service();
+    return new HandoverMonitor(
+        network.getNode(nodeId), nodeId, nodeIds, service.getConsensus(), service::handOver);
   }
 
   /** Crashes a node, and drops a random part of what it wrote after its last snapshot. */

@@ -65,7 +65,7 @@ final class SimulatedLink<I, O> implements Link<O> {
 
   private void transmit(Runnable delivery) {
     if (deliveries.isEmpty()) {
-      network.addEvent(network.drawDelayNanos(), this::deliverAll);
+      network.addEvent(network.drawDelayNanos(reactor.getNodeId(), getPeerId()), this::deliverAll);
     }
     deliveries.add(delivery);
   }

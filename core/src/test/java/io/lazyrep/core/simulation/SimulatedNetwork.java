@@ -27,6 +27,7 @@ public final class SimulatedNetwork {
           Comparator.comparingLong(Event::nanoTime).thenComparingLong(Event::sequence));
   private final Map<String, SimulatedReactor> reactors = new TreeMap<>();
   private final Set<List<String>> blockedRoutes = new HashSet<>();
+  private final Map<String, Long> extraDelayNanosByNode = new TreeMap<>();
   private Duration maxDelay = Duration.ofMillis(1);
   private long nanoTime;
   private long nextSequence;
@@ -60,6 +61,11 @@ public final class SimulatedNetwork {
 
   public void setMaxDelay(Duration maxDelay) {
     this.maxDelay = maxDelay;
+  }
+
+  /** Adds {@code delay} to every message from and to {@code nodeId}. */
+  public void setExtraDelay(String nodeId, Duration delay) {
+    extraDelayNanosByNode.put(nodeId, delay.toNanos());
   }
 
   /** Stalls what {@code sourceId} sends to {@code targetId} until {@link #heal}. */
@@ -106,6 +112,12 @@ public final class SimulatedNetwork {
 
   long drawDelayNanos() {
     return 1 + random.nextLong(maxDelay.toNanos());
+  }
+
+  long drawDelayNanos(String sourceId, String targetId) {
+    return drawDelayNanos()
+        + extraDelayNanosByNode.getOrDefault(sourceId, 0L)
+        + extraDelayNanosByNode.getOrDefault(targetId, 0L);
   }
 
   boolean isBlocked(String sourceId, String targetId) {

@@ -13,9 +13,19 @@ final class PreVoteArbiter {
   private final String nodeId;
   private final Map<String, Integer> pendingCounts = new HashMap<>();
   private EntryId requestedLastId = EntryId.ZERO;
+  private boolean isSuccessor;
 
   PreVoteArbiter(String nodeId) {
     this.nodeId = nodeId;
+  }
+
+  /** Whether the leader has asked for the pre-vote that this node is sending. */
+  boolean isSuccessor() {
+    return isSuccessor;
+  }
+
+  void setSuccessor(boolean isSuccessor) {
+    this.isSuccessor = isSuccessor;
   }
 
   /** {@code lastId} is the end of this node's log, as the request states it. */

@@ -50,6 +50,12 @@ final class RequestHandler {
       handleAppend(append, responder);
     } else if (request instanceof PeerRequest.VoteRequest vote) {
       handleVote(vote, responder);
+    } else if (request instanceof PeerRequest.SuccessorPreVoteRequest preVote) {
+      NodeInternals.expireLeader(node);
+      handleVote(new PeerRequest.VoteRequest(0, preVote.message()), responder);
+    } else if (request instanceof PeerRequest.HandoverRequest handover) {
+      context.network().getControlReactor().execute(() -> succeedLeader(handover.term()));
+      responder.accept(new PeerResponse.HandoverResponse());
     } else if (request instanceof PeerRequest.InstallSnapshotRequest install) {
       handleSnapshot(install, responder);
     } else if (request instanceof PeerRequest.FileRequest file) {
@@ -77,6 +83,20 @@ final class RequestHandler {
       leaderMonitor.onLeaderContact(message.getCommittedIndex());
     }
     callNode(responder, done -> node.handleAppendEntriesRequest(message, done));
+  }
+
+  /**
+   * Starts an ordinary election early. JRaft's own transfer skips the pre-vote, which fetches the
+   * voters' nonces.
+   */
+  private void succeedLeader(long term) {
+    if (term == context.storage().getVoter().term() && !context.stopped().isDone()) {
+      arbiter.setSuccessor(true);
+      NodeInternals.expireLeader(node);
+      NodeInternals.checkElectionTimeout(node);
+      // This follows the tasks that send the pre-vote requests.
+      context.network().getControlReactor().execute(() -> arbiter.setSuccessor(false));
+    }
   }
 
   /** Runs on the control reactor like the probes, so no probe falls between check and vote. */

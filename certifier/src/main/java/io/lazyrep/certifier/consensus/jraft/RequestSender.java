@@ -58,7 +58,7 @@ final class RequestSender {
           timeoutMillis,
           createHandler(RpcRequests.GetFileResponse.parser(), callback));
     } else {
-      // A leadership transfer would skip the pre-vote, which fetches the voters' nonces.
+      // JRaft's leadership transfer would skip the pre-vote, which fetches the voters' nonces.
       failLater(callback, request.getClass().getSimpleName() + " is not supported");
     }
   }
@@ -78,7 +78,9 @@ final class RequestSender {
     }
     network.sendControlRequest(
         peerId,
-        new PeerRequest.VoteRequest(nonce, request.toByteArray()),
+        request.getPreVote() && arbiter.isSuccessor()
+            ? new PeerRequest.SuccessorPreVoteRequest(request.toByteArray())
+            : new PeerRequest.VoteRequest(nonce, request.toByteArray()),
         response -> {
           if (request.getPreVote()) {
             arbiter.onRequestEnded(peerId);

@@ -17,4 +17,10 @@ public sealed interface PeerRequest {
   record FileRequest(byte[] message) implements PeerRequest {}
 
   record GenerationRequest(GenerationProbe probe) implements PeerRequest {}
+
+  /** The leader of {@code term} asks the receiver to succeed it. */
+  record HandoverRequest(long term) implements PeerRequest {}
+
+  /** A pre-vote that follows a {@link HandoverRequest}, which a live leader does not prevent. */
+  record SuccessorPreVoteRequest(byte[] message) implements PeerRequest {}
 }

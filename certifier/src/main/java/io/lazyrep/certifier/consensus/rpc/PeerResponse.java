@@ -16,4 +16,6 @@ public sealed interface PeerResponse {
   record Failure(String reason) implements PeerResponse {}
 
   record GenerationResponse(GenerationReport report) implements PeerResponse {}
+
+  record HandoverResponse() implements PeerResponse {}
 }

@@ -1,0 +1,84 @@
+package io.lazyrep.certifier.handover;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Compares the round trips from a follower to its leader with those to the other followers. The
+ * follower's own delays, and a load on all nodes, lengthen both and so prove nothing.
+ */
+final class LeaderComparison {
+  /** Of the last 64 rounds. One pause below the default election timeout affects fewer. */
+  private static final int MIN_SLOW_ROUNDS = 23;
+
+  /** The leader must be the slower side this many times as often as the other followers. */
+  private static final int MIN_SLOW_RATIO = 5;
+
+  private static final long MIN_EXCESS_NANOS = 5_000_000;
+
+  /** A round is evaluated when this many later ones have started. */
+  private static final int OPEN_ROUND_COUNT = 4;
+
+  private record Round(long sendNanos, Map<String, Long> roundTripNanosByPeer) {}
+
+  private final String leaderId;
+  private final List<String> otherFollowerIds;
+  private final Deque<Round> openRounds = new ArrayDeque<>();
+
+  // One bit for each round, the latest being the lowest.
+  private long slowLeaderBits;
+  private long slowFollowerBits;
+
+  private long meanLeaderNanos;
+
+  LeaderComparison(String leaderId, List<String> peerIds) {
+    this.leaderId = leaderId;
+    otherFollowerIds = peerIds.stream().filter(id -> !id.equals(leaderId)).toList();
+  }
+
+  void startRound(long nowNanos) {
+    if (openRounds.size() == OPEN_ROUND_COUNT) {
+      evaluateRound(openRounds.remove(), nowNanos);
+    }
+    openRounds.add(new Round(nowNanos, new HashMap<>()));
+  }
+
+  void recordReply(String peerId, long sendNanos, long nowNanos) {
+    for (Round round : openRounds) {
+      if (round.sendNanos() == sendNanos) {
+        round.roundTripNanosByPeer().put(peerId, nowNanos - sendNanos);
+      }
+    }
+  }
+
+  boolean isLeaderSlow() {
+    return Long.bitCount(slowLeaderBits)
+        >= Math.max(MIN_SLOW_ROUNDS, MIN_SLOW_RATIO * Long.bitCount(slowFollowerBits));
+  }
+
+  long getMeanLeaderNanos() {
+    return meanLeaderNanos;
+  }
+
+  private void evaluateRound(Round round, long nowNanos) {
+    Map<String, Long> roundTrips = round.roundTripNanosByPeer();
+    long unansweredNanos = nowNanos - round.sendNanos();
+    long leaderNanos = roundTrips.getOrDefault(leaderId, unansweredNanos);
+    // The median is the round trip to the last member of a quorum without the leader.
+    long followerNanos =
+        otherFollowerIds.stream()
+            .mapToLong(id -> roundTrips.getOrDefault(id, unansweredNanos))
+            .sorted()
+            .toArray()[otherFollowerIds.size() / 2];
+    slowLeaderBits = slowLeaderBits << 1 | (isSlower(leaderNanos, followerNanos) ? 1 : 0);
+    slowFollowerBits = slowFollowerBits << 1 | (isSlower(followerNanos, leaderNanos) ? 1 : 0);
+    meanLeaderNanos += (leaderNanos - meanLeaderNanos) / 16;
+  }
+
+  private static boolean isSlower(long nanos, long referenceNanos) {
+    return nanos > MIN_EXCESS_NANOS + 2 * referenceNanos;
+  }
+}
