@@ -26,15 +26,20 @@ PARALLELISM_SETTINGS = {"dispatcher.event_loops": 4, "postgres.max_apply_lanes":
 
 
 class Cluster:
-    """Starts on entry. On exit it stops every node and deletes its files."""
+    """Starts on entry. On exit it stops every node and deletes its files. Without `has_test_defaults`, the nodes have
+    the product's own settings and JVM options, for a measurement."""
 
-    def __init__(self, engine="postgres", replicas=2, certifiers=1, dispatchers=2, settings=None, java_options="-Xmx1g"):
+    def __init__(self, engine="postgres", replicas=2, certifiers=1, dispatchers=2, settings=None, java_options="-Xmx1g",
+                 has_test_defaults=True):
         self.replica_count = replicas
-        all_java_options = f"{os.environ.get('LAZYREP_JAVA_OPTIONS', '')} {QUICK_START_JAVA_OPTIONS} {java_options}"
-        self.environment = dict(os.environ, LAZYREP_PASSWORD=PASSWORD, LAZYREP_JAVA_OPTIONS=all_java_options)
+        self.environment = dict(os.environ, LAZYREP_PASSWORD=PASSWORD)
+        if has_test_defaults:
+            self.environment["LAZYREP_JAVA_OPTIONS"] = \
+                f"{os.environ.get('LAZYREP_JAVA_OPTIONS', '')} {QUICK_START_JAVA_OPTIONS} {java_options}"
+            settings = PARALLELISM_SETTINGS | (settings or {})
         self.up_options = [f"--engine={engine}", f"--replicas={replicas}",
                            f"--certifiers={certifiers}", f"--dispatchers={dispatchers}"]
-        self.up_options += [f"--set={key}={value}" for key, value in (PARALLELISM_SETTINGS | (settings or {})).items()]
+        self.up_options += [f"--set={key}={value}" for key, value in (settings or {}).items()]
 
     def __enter__(self):
         self.port_ranges = []
@@ -44,11 +49,15 @@ class Cluster:
         os.chmod(self.work_directory, 0o755)
         self.directory = f"{self.work_directory}/cluster"
         try:
+            self.prepare_start()
             self.run_command("cluster", "up", *self.up_options)
         except BaseException:
             self.__exit__()
             raise
         return self
+
+    def prepare_start(self):
+        """A hook for subclasses. It runs before the nodes start, when `port` and `work_directory` are known."""
 
     def __exit__(self, *_):
         with contextlib.suppress(OSError, subprocess.TimeoutExpired):

@@ -7,6 +7,7 @@ import subprocess
 from support.nodes import get_data_directory, get_process_id, kill_nodes
 
 # While FAULT_DIRECTORY/stall-PID exists, each sync of that process and of its children blocks. While
+# FAULT_DIRECTORY/slow-PID exists, each such sync takes as many more milliseconds as that file has bytes. While
 # FAULT_DIRECTORY/unreadable-PID is a link to a file, each pread of that file fails with EIO.
 DISK_FAULT_SOURCE = r"""
 #define _GNU_SOURCE
@@ -25,6 +26,7 @@ static int find_fault(const char *name, int process_id, struct stat *status) {
 static void wait_while_stalled(void) {
   struct stat status;
   while (find_fault("stall", getpid(), &status) || find_fault("stall", getppid(), &status)) usleep(50000);
+  if (find_fault("slow", getpid(), &status) || find_fault("slow", getppid(), &status)) usleep(1000 * status.st_size);
 }
 
 int fsync(int descriptor) { wait_while_stalled(); return syscall(SYS_fsync, descriptor); }
@@ -80,11 +82,17 @@ def fill_disk(cluster, node_id):
     return path
 
 
-def enable_disk_faults(cluster, *node_ids):
-    """Restarts the nodes with the library of DISK_FAULT_SOURCE preloaded. Requires gcc."""
+def build_disk_fault_library(cluster):
+    """Compiles DISK_FAULT_SOURCE, and returns the path for LD_PRELOAD. Requires gcc."""
     library_path = f"{cluster.work_directory}/disk_faults.so"
     subprocess.run(["gcc", "-shared", "-fPIC", f'-DFAULT_DIRECTORY="{cluster.work_directory}"', "-o", library_path,
                     "-x", "c", "-"], input=DISK_FAULT_SOURCE, text=True, check=True)
+    return library_path
+
+
+def enable_disk_faults(cluster, *node_ids):
+    """Restarts the nodes with the library of DISK_FAULT_SOURCE preloaded."""
+    library_path = build_disk_fault_library(cluster)
     kill_nodes(cluster, *node_ids)
     cluster.environment["LD_PRELOAD"] = library_path
     cluster.run_command("cluster", "up")

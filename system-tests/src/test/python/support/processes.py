@@ -23,6 +23,15 @@ def list_open_files(pid):
     return paths
 
 
+def list_process_tree(root_pid):
+    process_ids = [root_pid]
+    for pid in process_ids:
+        for path in glob.glob(f"/proc/{pid}/task/*/children"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                process_ids += map(int, read_file(path).split())
+    return process_ids
+
+
 def find_backend_pid(cluster, replica, table_path, is_agent):
     """Returns the process id of the agent's or a client's backend on `replica` that has opened `table_path`."""
     postmaster_pid = cluster.get_node(f"replica-{replica}")["engine_pid"]
@@ -62,14 +71,18 @@ def pause_process(pid, max_seconds):
 
 @contextlib.contextmanager
 def pause_processes(process_ids):
-    for process_id in process_ids:
-        os.kill(process_id, signal.SIGSTOP)
+    send_signal(process_ids, signal.SIGSTOP)
     try:
         yield
     finally:
-        for process_id in process_ids:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(process_id, signal.SIGCONT)
+        send_signal(process_ids, signal.SIGCONT)
+
+
+def send_signal(process_ids, signal_number):
+    """Skips the processes that have exited."""
+    for process_id in process_ids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(process_id, signal_number)
 
 
 def commit_concurrently(cluster, connections, interval_seconds=0.3):
