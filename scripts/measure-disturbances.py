@@ -1,35 +1,28 @@
 #!/usr/bin/python3
 """Disturbs a local PostgreSQL cluster under an open-loop on-sale, and prints the p99 of every second in ms.
 
-The scenarios run one after another under one driver process. A bar marks the end of each fault. The exit code is 1 if a
-scenario failed a transaction or missed its limit, or if the driver found an anomaly.
+The faults run first, in the given order, and then the changes of traffic. A bar marks the end of each disturbance. The exit
+code is 1 if a scenario failed a transaction or missed its limit, or if the driver found an anomaly.
 """
 
 import argparse
-import json
 import pathlib
-import re
-import shlex
-import subprocess
 import sys
-import time
 
 sys.path.append(str(pathlib.Path(__file__).resolve().parents[1] / "system-tests/src/test/python"))
 
 from disturbances.cluster import DisturbedCluster  # noqa: E402
-from disturbances.report import Result  # noqa: E402
-from disturbances.scenarios import SCENARIOS  # noqa: E402
-from support.cluster import LAUNCHER  # noqa: E402
+from disturbances.driver import run_driver  # noqa: E402
+from disturbances.scenarios import FAULT_SCENARIOS, measure_faults  # noqa: E402
+from disturbances.traffic import TRAFFIC_SCENARIOS  # noqa: E402
 
 LOAD_SHARE = 0.7
-# The time before each fault in which its target is looked up.
-PREPARATION_SECONDS = 2
-DRIVER_WARMUP_SECONDS = 12
 
 
 def parse_options():
+    names = [*FAULT_SCENARIOS, *TRAFFIC_SCENARIOS]
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("scenarios", nargs="+", choices=SCENARIOS, metavar="SCENARIO", help=", ".join(SCENARIOS))
+    parser.add_argument("scenarios", nargs="+", choices=names, metavar="SCENARIO", help=", ".join(names))
     parser.add_argument("--rate", type=int, help="transactions per second (default: 70%% of the measured goodput)")
     parser.add_argument("--replicas", type=int, default=4)
     parser.add_argument("--dispatchers", type=int, default=2)
@@ -41,87 +34,41 @@ def parse_options():
     return parser.parse_args()
 
 
-def start_driver(cluster, options, *arguments):
-    command = [LAUNCHER, "bench", "on-sale", "--dir", cluster.directory, "--skip-load", "--json", "--limit-ms",
-               options.limit_ms, *shlex.split(options.bench_options), *arguments]
-    with open(f"{cluster.work_directory}/report.json", "w") as report, open(f"{cluster.work_directory}/progress", "w") as log:
-        return subprocess.Popen(list(map(str, command)), stdout=report, stderr=log, start_new_session=True)
-
-
-def read_progress(cluster):
-    return pathlib.Path(cluster.work_directory, "progress").read_text()
-
-
-def read_report(cluster, driver):
-    if driver.wait() > 1:
-        sys.exit(f"the driver exited with {driver.returncode}:\n{read_progress(cluster)}")
-    return json.loads(pathlib.Path(cluster.work_directory, "report.json").read_text())
-
-
 def find_rate(cluster, options):
-    report = read_report(cluster, start_driver(cluster, options, "--warmup", options.warmup, "--duration", 5))
-    print(f"closed loop: {report['steps'][0]['committed_per_second']:,.0f} per second", flush=True)
+    [step] = run_driver(cluster, options, "--warmup", options.warmup, "--duration", 3)["steps"]
+    print(f"closed loop: {step['committed_per_second']:,.0f} per second", flush=True)
     if options.rate:
         return options.rate
-    goodput = read_report(cluster, start_driver(cluster, options, "--goodput", "--duration", 5))["goodput"]
+    goodput = run_driver(cluster, options, "--goodput", "--duration", 5)["goodput"]
     print(f"goodput: {goodput:,.0f} per second", flush=True)
     return round(LOAD_SHARE * goodput) or sys.exit(f"no rate met --limit-ms {options.limit_ms}")
 
 
-def wait_for_origin(cluster, driver):
-    """Returns the value of `time.monotonic` at which the driver's first measured second began."""
-    while not re.search(r"^ +1 s:", read_progress(cluster), re.M):
-        if driver.poll() is not None:
-            sys.exit(f"the driver exited with {driver.returncode}:\n{read_progress(cluster)}")
-        time.sleep(0.02)
-    return time.monotonic() - 1
-
-
-def run_scenarios(cluster, options, rate):
-    """Returns the driver's report, and the name, target, start and end of each scenario."""
-    scenarios = [SCENARIOS[name] for name in options.scenarios]
-    duration = 1 + sum(PREPARATION_SECONDS + scenario.fault_seconds + scenario.settle_seconds for scenario in scenarios)
-    driver = start_driver(cluster, options, "--rate", rate, "--warmup", DRIVER_WARMUP_SECONDS, "--duration", duration)
-    try:
-        cluster.find_leader()
-        origin, end_second, timeline = wait_for_origin(cluster, driver), 1, []
-
-        def sleep_until(second):
-            time.sleep(max(0, origin + second - time.monotonic()))
-
-        for name, scenario in zip(options.scenarios, scenarios):
-            start_second = end_second + PREPARATION_SECONDS
-            target, fault = scenario.prepare(cluster)
-            sleep_until(start_second)
-            if (delay_seconds := time.monotonic() - origin - start_second) > 0.1:
-                target += f", started {delay_seconds:.1f} s late"
-            with fault:
-                sleep_until(start_second + scenario.fault_seconds)
-            end_second = start_second + scenario.fault_seconds + scenario.settle_seconds
-            sleep_until(end_second)
-            timeline.append((name, target, start_second, end_second))
-        return read_report(cluster, driver), timeline
-    finally:
-        driver.kill()
+def measure_scenarios(cluster, options, faults):
+    """Yields the name and the Result of each scenario."""
+    cluster.run_command("bench", "on-sale", "--load-only", "--scale", str(options.scale), timeout=None)
+    if any(fault.has_zones for fault in faults):
+        cluster.assign_zones()
+    rate = find_rate(cluster, options)
+    print(f"offered: {rate:,} per second", flush=True)
+    if faults:
+        yield from zip(filter(FAULT_SCENARIOS.get, options.scenarios), measure_faults(cluster, options, rate, faults))
+    for name in filter(TRAFFIC_SCENARIOS.get, options.scenarios):
+        yield name, TRAFFIC_SCENARIOS[name](cluster, options, rate)
 
 
 def main():
     options = parse_options()
-    scenarios = [SCENARIOS[name] for name in options.scenarios]
+    faults = [FAULT_SCENARIOS[name] for name in options.scenarios if name in FAULT_SCENARIOS]
+    exit_code = 0
     with DisturbedCluster({"certifier": 3, "replica": options.replicas, "dispatcher": options.dispatchers},
                           dict(setting.split("=", 1) for setting in options.set),
-                          {prefix for scenario in scenarios for prefix in scenario.delayed_prefixes},
-                          any(scenario.has_disk_faults for scenario in scenarios)) as cluster:
-        cluster.run_command("bench", "on-sale", "--load-only", "--scale", str(options.scale), timeout=None)
-        rate = find_rate(cluster, options)
-        report, timeline = run_scenarios(cluster, options, rate)
-    [step] = report["steps"]
-    print(f"offered: {rate:,} per second; errors: {step['errors']}; anomalies: {report['anomalies']}")
-    results = [Result(name, target, step["seconds"][start:end], SCENARIOS[name].fault_seconds,
-                      SCENARIOS[name].allowed_seconds, options.limit_ms) for name, target, start, end in timeline]
-    for result in results:
-        print("\n".join(result.format_lines()))
-    return 0 if not report["anomalies"] and all(result.has_passed() for result in results) else 1
+                          {prefix for fault in faults for prefix in fault.delayed_prefixes},
+                          any(fault.has_disk_faults for fault in faults)) as cluster:
+        for name, result in measure_scenarios(cluster, options, faults):
+            print("\n".join(result.format_lines(name)), flush=True)
+            exit_code |= not result.has_passed()
+    return exit_code
 
 
 sys.exit(main())

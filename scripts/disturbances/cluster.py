@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import pathlib
+import re
 import socket
 import struct
 import subprocess
@@ -17,6 +18,11 @@ from support.waiting import wait_for_result
 SOURCE_DIRECTORY = pathlib.Path(__file__).parent
 # NodePorts.OFFSETS
 PORT_OFFSETS = {"dispatcher": 20, "certifier": 52, "replica": 70}
+ZONE_COUNT = 3
+
+
+def get_zone(node_id):
+    return f"zone-{(int(node_id.rpartition('-')[2]) - 1) % ZONE_COUNT + 1}"
 
 
 class DisturbedCluster(Cluster):
@@ -87,3 +93,14 @@ class DisturbedCluster(Cluster):
     def find_follower(self):
         leader_id = self.find_leader()
         return next(node_id for node_id in self.list_node_ids("certifier") if node_id != leader_id)
+
+    def assign_zones(self):
+        """Distributes the nodes of each role over ZONE_COUNT zones. The running nodes follow their configuration file."""
+        new_path = pathlib.Path(self.directory, "lazyrep.toml.new")
+        new_path.write_text(re.sub(r"^\[nodes\.(.+)\]$", lambda match: f'{match[0]}\nzone = "{get_zone(match[1])}"',
+                                   read_config(self), flags=re.M))
+        new_path.replace(new_path.with_suffix(""))
+
+    def list_leader_zone(self):
+        zone = get_zone(self.find_leader())
+        return [node_id for node_id in self.list_node_ids() if get_zone(node_id) == zone]

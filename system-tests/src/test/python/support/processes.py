@@ -32,16 +32,23 @@ def list_process_tree(root_pid):
     return process_ids
 
 
-def find_backend_pid(cluster, replica, table_path, is_agent):
-    """Returns the process id of the agent's or a client's backend on `replica` that has opened `table_path`."""
-    postmaster_pid = cluster.get_node(f"replica-{replica}")["engine_pid"]
-    for pid in read_file(f"/proc/{postmaster_pid}/task/{postmaster_pid}/children").split():
+def list_backend_pids(root_pid, table_path, is_agent):
+    """Returns the agent's or the clients' backends below the process `root_pid` that have opened `table_path`."""
+    backend_pids = []
+    for pid in list_process_tree(root_pid):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             title = read_file(f"/proc/{pid}/cmdline")
             # The checkpointer and autovacuum also open the file, but have no client address in their titles.
             if "[local]" in title and is_agent == ("lazyrep_agent" in title) \
                     and any(path.endswith(table_path) for path in list_open_files(pid)):
-                return int(pid)
+                backend_pids.append(pid)
+    return backend_pids
+
+
+def find_backend_pid(cluster, replica, table_path, is_agent):
+    """Returns the process id of the agent's or a client's backend on `replica` that has opened `table_path`."""
+    if backend_pids := list_backend_pids(cluster.get_node(f"replica-{replica}")["engine_pid"], table_path, is_agent):
+        return backend_pids[0]
     raise RuntimeError(f"no backend with is_agent={is_agent} on replica-{replica} has opened {table_path}")
 
 

@@ -2,6 +2,7 @@
 
 import base64
 import dataclasses
+import functools
 import hashlib
 import hmac
 import os
@@ -107,11 +108,15 @@ class WireConnection:
         self.socket.close()
 
 
+@functools.cache
+def derive_client_key(salt, iteration_count):
+    salted_password = hashlib.pbkdf2_hmac("sha256", PASSWORD.encode(), base64.b64decode(salt), iteration_count)
+    return hmac.digest(salted_password, b"Client Key", "sha256")
+
+
 def compute_scram_response(client_first, server_first):
     fields = dict(field.split(b"=", 1) for field in server_first.split(b","))
-    salted_password = hashlib.pbkdf2_hmac("sha256", PASSWORD.encode(), base64.b64decode(fields[b"s"]),
-                                          int(fields[b"i"]))
-    client_key = hmac.digest(salted_password, b"Client Key", "sha256")
+    client_key = derive_client_key(fields[b"s"], int(fields[b"i"]))
     client_final = b"c=biws,r=" + fields[b"r"]
     signature = hmac.digest(hashlib.sha256(client_key).digest(),
                             b",".join([client_first, server_first, client_final]), "sha256")

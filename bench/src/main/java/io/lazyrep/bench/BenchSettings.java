@@ -87,6 +87,13 @@ public final class BenchSettings {
   public int warmupSeconds = 3;
 
   @Option(
+      names = "--idle-seconds",
+      paramLabel = "SECONDS",
+      description =
+          "Close all connections for this long between the warm-up and the measurement. Needs --rate.")
+  public int idleSeconds;
+
+  @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
       description =
@@ -158,6 +165,7 @@ public final class BenchSettings {
     requireRange("--limit-ms", limitMs, 1, 100_000);
     requireRange("--duration", durationSeconds, 1, 7200);
     requireRange("--warmup", warmupSeconds, 0, 3600);
+    requireRange("--idle-seconds", idleSeconds, 0, 3600);
     requireRange("--timeout", timeoutSeconds, 0, 100);
     requireRange("--open-holds", openHoldCount, 0, 1_000_000);
     requireRange("--capacity", capacity, 1, 2_000_000_000);
@@ -167,6 +175,9 @@ public final class BenchSettings {
     refuseIf(
         openHoldCount > 0 && !variant.usesMix(),
         "--open-holds needs the variant on-sale, browse or burst");
+    refuseIf(
+        idleSeconds > 0 && (rate == 0 || variant == Variant.BURST || startAt != null),
+        "--idle-seconds needs --rate, and works neither with burst nor with --start-at");
     refuseIf(
         searchGoodput && (rate > 0 || startAt != null),
         "--goodput chooses its own steps: omit --rate and --start-at");

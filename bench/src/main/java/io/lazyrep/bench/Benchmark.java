@@ -190,7 +190,10 @@ public final class Benchmark {
             + " s of warm-up, then "
             + durationSeconds
             + " s");
-    StepResult step = driver.runStep(profile, durationSeconds, settings.getTimeout());
+    StepResult step =
+        settings.idleSeconds > 0
+            ? driver.runStepAfterIdleTime(profile, durationSeconds, settings.getTimeout())
+            : driver.runStep(profile, durationSeconds, settings.getTimeout());
     steps.add(step);
     listener.onProgress(ReportFormatter.summarizeStep(step, settings.limitMs));
     return step;

@@ -116,6 +116,26 @@ class BenchmarkTest {
   }
 
   @Test
+  void keepsNoConnectionDuringTheIdleTime() throws Exception {
+    settings.rate = 200;
+    settings.warmupSeconds = 1;
+    settings.idleSeconds = 1;
+    var lines = new ArrayList<String>();
+    BenchReport report =
+        runBenchmark(
+            POSTGRES.getTarget(),
+            line -> {
+              lines.add(line);
+              if (line.equals("idle for 1 s")) {
+                POSTGRES.terminateConnections();
+              }
+            });
+    assertThat(lines).containsSubsequence("idle for 1 s", "the traffic starts");
+    assertThat(report.steps().get(0).errors().keySet()).isSubsetOf("40001", "timeout");
+    assertThat(report.anomalies()).isEmpty();
+  }
+
+  @Test
   void detectsLostOrders() throws Exception {
     assertThat(findAnomalyKinds(executeBeforeFinalChecks("TRUNCATE payments, orders")))
         .containsExactly("wrong_final_order", "wrong_sold_seats");

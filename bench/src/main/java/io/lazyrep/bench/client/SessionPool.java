@@ -41,6 +41,11 @@ public final class SessionPool implements AutoCloseable {
     return register(List.of(address), 0);
   }
 
+  /** No thread may use a session meanwhile. Each connects again on its next use. */
+  public void disconnectSessions() {
+    sessions.forEach(Session::switchAddress);
+  }
+
   private Session register(List<String> addresses, int sessionIndex) {
     var session = new Session(target, addresses, sessionIndex);
     sessions.add(session);

@@ -21,6 +21,7 @@ public final class LoadDriver {
   private static final int CONNECT_THREAD_COUNT = 16;
   private static final double UPDATE_WORKER_SHARE = 0.5;
 
+  private final SessionPool pool;
   private final Workload workload;
   private final BenchSettings settings;
   private final BenchListener listener;
@@ -44,6 +45,7 @@ public final class LoadDriver {
 
   public LoadDriver(
       SessionPool pool, Workload workload, BenchSettings settings, BenchListener listener) {
+    this.pool = pool;
     this.workload = workload;
     this.settings = settings;
     this.listener = listener;
@@ -64,15 +66,39 @@ public final class LoadDriver {
   /** Runs the warm-up and then {@code durationSeconds} of measurement. */
   public StepResult runStep(LoadProfile profile, int durationSeconds, Duration timeout)
       throws SQLException, InterruptedException {
+    return runStep(profile, settings.warmupSeconds, durationSeconds, timeout, listener);
+  }
+
+  /** Runs the warm-up, has no connection for the idle time, and then measures from the first arrival. */
+  public StepResult runStepAfterIdleTime(LoadProfile profile, int durationSeconds, Duration timeout)
+      throws SQLException, InterruptedException {
+    if (settings.warmupSeconds > 0) {
+      runStep(profile, 0, settings.warmupSeconds, timeout, line -> {});
+    }
+    pool.disconnectSessions();
+    listener.onProgress("idle for " + settings.idleSeconds + " s");
+    TimeUnit.SECONDS.sleep(settings.idleSeconds);
+    openConnections(profile, countUpdateWorkers());
+    listener.onProgress("the traffic starts");
+    return runStep(profile, 0, durationSeconds, timeout, listener);
+  }
+
+  private StepResult runStep(
+      LoadProfile profile,
+      int warmupSeconds,
+      int durationSeconds,
+      Duration timeout,
+      BenchListener stepListener)
+      throws SQLException, InterruptedException {
     int updateWorkerCount = countUpdateWorkers();
     openConnections(profile, updateWorkerCount);
     var recorder = new StepRecorder(durationSeconds);
-    long warmupNanos = TimeUnit.SECONDS.toNanos(settings.warmupSeconds);
+    long warmupNanos = TimeUnit.SECONDS.toNanos(warmupSeconds);
     var step =
         new Step(
             workload,
             recorder,
-            listener,
+            stepListener,
             System.nanoTime() + computeStartDelay().toNanos() + warmupNanos,
             Duration.ofSeconds(durationSeconds),
             timeout);
