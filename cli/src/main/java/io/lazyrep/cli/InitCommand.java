@@ -71,6 +71,13 @@ final class InitCommand implements Callable<Integer> {
       description = "The parent of the data directory on each machine. Default: ${DEFAULT-VALUE}.")
   private Path dataRoot = Path.of("/var/lib/lazyrep");
 
+  @Option(
+      names = "--zones",
+      split = ",",
+      paramLabel = "HOST=ZONE",
+      description = "The availability zone of each host.")
+  private Map<String, String> zonesByHost = new TreeMap<>();
+
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Stores a setting.")
   private Map<String, String> settings = new TreeMap<>();
 
@@ -83,6 +90,8 @@ final class InitCommand implements Callable<Integer> {
     addNodes(nodes, Role.CERTIFIER, certifierHosts);
     addNodes(nodes, Role.REPLICA, replicaHosts);
     addNodes(nodes, Role.DISPATCHER, dispatcherHosts);
+    zonesByHost.forEach((host, zone) -> validateZone(host, zone, nodes));
+    nodes.replaceAll(node -> node.withZone(zonesByHost.getOrDefault(node.host(), "")));
     NewCluster.generate(engine, nodes, settings).write(path);
     System.out.printf(
         "Wrote %s. The owner's password is in %s.%n"
@@ -91,6 +100,17 @@ final class InitCommand implements Callable<Integer> {
             + "  lazyrep node --config FILE --id NODE_ID%n",
         configFile, path.resolve(NewCluster.PASSWORD_FILE_NAME));
     return 0;
+  }
+
+  private static void validateZone(String host, String zone, List<NodeConfig> nodes) {
+    if (nodes.stream().noneMatch(node -> node.host().equals(host))) {
+      throw new CommandException("--zones: no node has the host \"%s\"".formatted(host));
+    }
+    if (!zone.matches(ConfigReader.ZONE_PATTERN)) {
+      throw new CommandException(
+          "--zones: expected a zone that matches %s, got \"%s\""
+              .formatted(ConfigReader.ZONE_PATTERN, zone));
+    }
   }
 
   private void addNodes(List<NodeConfig> nodes, Role role, List<String> hosts) {

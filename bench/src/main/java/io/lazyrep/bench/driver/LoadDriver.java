@@ -69,7 +69,10 @@ public final class LoadDriver {
     return runStep(profile, settings.warmupSeconds, durationSeconds, timeout, listener);
   }
 
-  /** Runs the warm-up, has no connection for the idle time, and then measures from the first arrival. */
+  /**
+   * Runs the warm-up, has no connection for the idle time, and then measures from the first
+   * arrival.
+   */
   public StepResult runStepAfterIdleTime(LoadProfile profile, int durationSeconds, Duration timeout)
       throws SQLException, InterruptedException {
     if (settings.warmupSeconds > 0) {

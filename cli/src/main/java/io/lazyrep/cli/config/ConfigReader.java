@@ -21,6 +21,7 @@ import java.util.Objects;
 /** Parses and validates a configuration file. Relative paths start at the file's directory. */
 public final class ConfigReader {
   public static final String HOST_PATTERN = "[A-Za-z0-9.:_-]+";
+  public static final String ZONE_PATTERN = "[A-Za-z0-9._-]{1,64}";
 
   private static final String SQL_NAME_PATTERN = "[a-z_][a-z0-9_]{0,62}";
   private static final int MIN_SECRET_LENGTH = 32;
@@ -142,7 +143,8 @@ public final class ConfigReader {
             .orElseThrow(
                 () -> nodes.createError(id, "expected certifier-N, replica-N or dispatcher-N"));
     ConfigTable node = nodes.getTable(id);
-    List<String> keys = new ArrayList<>(List.of("host", "port", "http_port", "data_directory"));
+    List<String> keys =
+        new ArrayList<>(List.of("host", "port", "http_port", "data_directory", "zone"));
     if (role == Role.DISPATCHER) {
       keys.add("sql_port");
     }
@@ -154,6 +156,7 @@ public final class ConfigReader {
         node.getPort("port"),
         node.getPort("http_port"),
         role == Role.DISPATCHER ? node.getPort("sql_port") : 0,
-        node.getPath("data_directory", directory).normalize());
+        node.getPath("data_directory", directory).normalize(),
+        node.getKeys().contains("zone") ? node.getString("zone", ZONE_PATTERN) : "");
   }
 }

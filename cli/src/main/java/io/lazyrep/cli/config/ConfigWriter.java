@@ -45,6 +45,7 @@ public final class ConfigWriter {
       #   http_port       /metrics, /health and the status page
       #   sql_port        PostgreSQL clients (dispatchers only)
       #   data_directory  all state of the node
+      #   zone            optional: a dispatcher prefers the replicas of its own zone
       """;
 
   private ConfigWriter() {}
@@ -84,6 +85,9 @@ public final class ConfigWriter {
     Path data = node.dataDirectory();
     text.append("\n[nodes.").append(node.id()).append("]\n");
     text.append("host = ").append(quote(node.host())).append('\n');
+    if (!node.zone().isEmpty()) {
+      text.append("zone = ").append(quote(node.zone())).append('\n');
+    }
     NodePorts.list(node).forEach((key, port) -> text.append(key + " = " + port + "\n"));
     text.append("data_directory = ")
         .append(quote((data.startsWith(directory) ? directory.relativize(data) : data).toString()))

@@ -62,6 +62,19 @@ class ConfigReaderTest {
   }
 
   @Test
+  void keepsZonesWhenTheFileIsRewritten() throws IOException {
+    TestConfigs.replaceText(file, "[nodes.replica-1]", "[nodes.replica-1]\nzone = \"eu-1a\"");
+    ConfigWriter.write(ConfigReader.read(file), directory);
+    assertThat(ConfigReader.read(file).nodes())
+        .extracting(NodeConfig::zone)
+        .containsExactly("", "eu-1a", "");
+
+    TestConfigs.replaceText(file, "eu-1a", "eu 1a");
+    assertThatThrownBy(() -> ConfigReader.read(file))
+        .hasMessageContaining("nodes.replica-1.zone: expected a value that matches");
+  }
+
+  @Test
   void everyCommentedDefaultIsValidAndIsTheDefault() throws IOException {
     Path defaults = TestConfigs.write(directory.resolve("defaults"), Map.of());
     Files.writeString(
