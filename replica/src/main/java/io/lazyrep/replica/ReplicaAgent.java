@@ -9,6 +9,7 @@ import io.lazyrep.core.certification.message.CertifierRequest;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.SkippedVersions;
+import io.lazyrep.core.certification.message.StreamResponse;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
@@ -74,6 +75,9 @@ public final class ReplicaAgent {
   /** Also the time for attempts to arrive that a dispatcher sent before it knew of a drain. */
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(50);
 
+  private static final long TICKS_PER_DEFERRED_HEARTBEAT =
+      ReplicaResponse.DEFERRED_HEARTBEAT_INTERVAL.dividedBy(ReplicaResponse.HEARTBEAT_INTERVAL);
+
   private final Reactor reactor;
   private final CertifierClient certifier;
   private final Engine engine;
@@ -97,6 +101,7 @@ public final class ReplicaAgent {
   private @Nullable StreamApplier applier;
   private Cancellable catchUp = () -> {};
   private long schemaVersion;
+  private long tickCount;
   private boolean isHistoryVerified;
   private boolean isStopped;
 
@@ -134,7 +139,7 @@ public final class ReplicaAgent {
     Gauge.builder("lazyrep.replica.applied_version", appliedVersion::get).register(metrics);
     Gauge.builder(
             "lazyrep.replica.lag_versions",
-            () -> Math.max(0, committedVersion - appliedVersion.get()))
+            () -> applyLag.isDeferring() ? 0 : Math.max(0, committedVersion - appliedVersion.get()))
         .register(metrics);
   }
 
@@ -363,6 +368,7 @@ public final class ReplicaAgent {
     if (applier != null) {
       applier.stop();
       applier = null;
+      applyLag.setDeferring(false);
     }
     sendHeartbeats();
     homeRole.endEpoch("the replica leaves service");
@@ -383,8 +389,20 @@ public final class ReplicaAgent {
     stallDetector.recordCheck(appliedVersion.get(), heldTables.isEmpty() ? committedVersion : 0);
     ReplicaResponse.Heartbeat heartbeat = findPeriodicHeartbeat();
     if (heartbeat != null) {
-      dispatchers.forEach(dispatcher -> dispatcher.sendPeriodicHeartbeat(heartbeat));
+      boolean includesDeferred = ++tickCount % TICKS_PER_DEFERRED_HEARTBEAT == 0;
+      for (DispatcherConnection dispatcher : dispatchers) {
+        if (includesDeferred || !dispatcher.isDeferred()) {
+          dispatcher.sendPeriodicHeartbeat(heartbeat);
+        }
+      }
     }
+  }
+
+  /** Must follow each change of the links, or of their {@link ReplicaRequest.Defer}. */
+  public void updateLaziness() {
+    pacing.setLazy(
+        !dispatchers.isEmpty() && dispatchers.stream().allMatch(DispatcherConnection::isDeferred));
+    advanceApply();
   }
 
   /** With a paused server the agent is silent too, so that dispatchers route around both alike. */
@@ -410,7 +428,8 @@ public final class ReplicaAgent {
         certifier.getHistoryId(),
         appliedVersion.get(),
         queueLength,
-        pacing.getIdleDelayNanos(),
+        applyLag.getDeferredNanos()
+            + (pacing.isIdle() ? StreamResponse.PROGRESS_INTERVAL.toNanos() : 0),
         isServing && engine.isFull(),
         oldestSnapshotVersion,
         images.hasOpenImage(),
@@ -427,12 +446,14 @@ public final class ReplicaAgent {
   public void addDispatcher(DispatcherConnection dispatcher) {
     dispatchers.add(dispatcher);
     homeRole.getDrains().addLink(dispatcher);
+    updateLaziness();
     sendHeartbeats();
   }
 
   public void removeDispatcher(DispatcherConnection dispatcher) {
     dispatchers.remove(dispatcher);
     homeRole.getDrains().removeLink(dispatcher);
+    updateLaziness();
   }
 
   Cancellable holdApply(String table) {
@@ -613,6 +634,11 @@ public final class ReplicaAgent {
     @Override
     public void onSchemaChange(long version) {
       schemaVersion = Math.max(schemaVersion, version);
+    }
+
+    @Override
+    public void onDeferralChange(boolean isDeferring) {
+      applyLag.setDeferring(isDeferring);
     }
 
     @Override

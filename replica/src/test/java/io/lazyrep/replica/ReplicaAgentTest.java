@@ -1,5 +1,6 @@
 package io.lazyrep.replica;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.admin.ReplicaAdminRequest;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaAgentTest {
   private static final SessionState STATE = new SessionState("user", Map.of(), Map.of(), Map.of());
@@ -46,6 +48,8 @@ class ReplicaAgentTest {
   private final FakeCertifier certifier = new FakeCertifier(reactor);
   private final Map<Long, Completion> completions = new HashMap<>();
   private final List<ReplicaAdminResponse> adminResponses = new ArrayList<>();
+  private final List<ReplicaResponse.Heartbeat> heartbeats = new ArrayList<>();
+  private final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
   private ReplicaAgent agent;
   private long oldestSnapshotVersion;
   private Link<ReplicaRequest> link;
@@ -67,7 +71,7 @@ class ReplicaAgentTest {
             rebuilder,
             DiskHealth.RESPONSIVE,
             cluster,
-            new SimpleMeterRegistry());
+            metrics);
     agent.start();
     client.connect(
         ReplicaRequest.PROTOCOL,
@@ -78,6 +82,7 @@ class ReplicaAgentTest {
             completions.put(done.attemptId(), done.completion());
           } else if (message instanceof ReplicaResponse.Heartbeat heartbeat) {
             oldestSnapshotVersion = heartbeat.oldestSnapshotVersion();
+            heartbeats.add(heartbeat);
           }
         });
     client.connect(
@@ -244,6 +249,74 @@ class ReplicaAgentTest {
     runOneSecond();
     assertThat(((Outcome.Aborted) completions.get(1L).outcome()).error().sqlState())
         .isEqualTo("40001");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 20, 300", "true, 3, 30"})
+  void appliesAndSendsHeartbeatsLessOftenOnADeferredLink(
+      boolean isDeferred, int batchCount, int heartbeatCount) {
+    deferLink(isDeferred);
+    commitForMillis(3000);
+    assertThat(engine.batchSizes.size()).isBetween(batchCount - 1, batchCount + 1);
+    assertThat(heartbeats.size()).isBetween(heartbeatCount - 1, heartbeatCount + 1);
+  }
+
+  @Test
+  void isNotLazyWhileAnotherDispatcherMayUseIt() {
+    client.connect(ReplicaRequest.PROTOCOL, "replica-1", (source, message) -> {});
+    deferLink(true);
+    commitForMillis(900);
+    assertThat(engine.position.version()).isGreaterThan(700);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"attempt", "end of the deferral", "schema change", "snapshot"})
+  void catchesUpAtOnceAfter(String event) {
+    deferLink(true);
+    commitForMillis(800);
+    assertThat(engine.position.version()).isEqualTo(1);
+    switch (event) {
+      case "attempt" -> startAttempt(1, 800);
+      case "end of the deferral" -> link.send(new ReplicaRequest.Defer(false));
+      case "schema change" -> certifier.commit("seats", true);
+      default -> agent.openSnapshotAt(800L, Duration.ofSeconds(1));
+    }
+    network.runFor(Duration.ofMillis(10));
+    assertThat(engine.position.version()).isGreaterThanOrEqualTo(800);
+  }
+
+  @Test
+  void reportsADeferralAsDeliberateAndAStalledBatchAsLag() {
+    deferLink(true);
+    commitForMillis(900);
+    assertThat(getLastDelayMillis()).isBetween(800L, 920L);
+    assertThat(metrics.get("lazyrep.replica.lag_versions").gauge().value()).isZero();
+    commitForMillis(200);
+    assertThat(engine.position.version()).isGreaterThan(900);
+    assertThat(metrics.get("lazyrep.replica.apply_lag").timer().max(MILLISECONDS)).isLessThan(10);
+
+    engine.stallsApply = true;
+    commitForMillis(3000);
+    assertThat(getLastDelayMillis()).isBetween(900L, 1020L);
+    assertThat(metrics.get("lazyrep.replica.lag_versions").gauge().value()).isGreaterThan(3000);
+  }
+
+  private long getLastDelayMillis() {
+    return heartbeats.get(heartbeats.size() - 1).idleDelayNanos() / 1_000_000;
+  }
+
+  private void deferLink(boolean isDeferred) {
+    link.send(new ReplicaRequest.Defer(isDeferred));
+    runOneSecond();
+    heartbeats.clear();
+  }
+
+  /** Commits one writeset per millisecond. */
+  private void commitForMillis(int millis) {
+    for (int count = 0; count < millis; count++) {
+      certifier.commit("seats", false);
+      network.runFor(Duration.ofMillis(1));
+    }
   }
 
   private void startAttempt(long attemptId, long requiredVersion) {

@@ -173,4 +173,11 @@ public sealed interface ReplicaRequest {
    * Sent every second on a link with attempts. TCP keepalives also succeed for a paused process.
    */
   record KeepAlive() implements ReplicaRequest {}
+
+  /**
+   * While {@code isDeferred}, the link carries no attempt, and gets a heartbeat only once per
+   * {@link ReplicaResponse#DEFERRED_HEARTBEAT_INTERVAL}. A replica whose links are all deferred
+   * applies in its largest batches. A new link is not deferred.
+   */
+  record Defer(boolean isDeferred) implements ReplicaRequest {}
 }

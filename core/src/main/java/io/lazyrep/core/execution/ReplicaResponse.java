@@ -16,6 +16,9 @@ public sealed interface ReplicaResponse {
    */
   Duration HEARTBEAT_INTERVAL = Duration.ofMillis(10);
 
+  /** Replaces {@link #HEARTBEAT_INTERVAL} after a {@link ReplicaRequest.Defer}. */
+  Duration DEFERRED_HEARTBEAT_INTERVAL = Duration.ofMillis(100);
+
   /** A larger response needs an {@link Offer}. */
   int MAX_UNOFFERED_BYTES = 1 << 20;
 
@@ -25,7 +28,7 @@ public sealed interface ReplicaResponse {
    * @param isServing false while the replica recovers; it then aborts attempts with 57P03
    * @param historyId the history to which the replica's versions belong
    * @param queueLength the attempts that are held back or running, from all dispatchers
-   * @param idleDelayNanos the part of its lag that an idle replica ends as soon as it is needed
+   * @param idleDelayNanos the part of its lag for which it has deliberately delayed its apply
    * @param isFull whether a further interactive transaction would wait for a connection
    * @param oldestSnapshotVersion the applied version at the start of its oldest open transaction,
    *     or {@code Long.MAX_VALUE} without one

@@ -152,7 +152,7 @@ public final class HedgedExecution implements Attempt.Listener {
     long overdueNanos = replica.getOverdueNanos(nowNanos);
     // The longer an attempt has run, the more a short silence is worth waiting for.
     boolean isSilent = overdueNanos > 0 && overdueNanos >= (ageNanos - overdueNanos) / 4;
-    long usualNanos = profile == null ? 0 : profile.getUsualLatencyNanos();
+    long usualNanos = getUsualNanos();
     boolean isSlow =
         older == null
             && !hasEndedLongHedge
@@ -301,16 +301,21 @@ public final class HedgedExecution implements Attempt.Listener {
     if (fixed == null) {
       String forcedId = session.getSetting(TrackedSetting.REPLICA);
       if (forcedId.isEmpty()) {
-        return cluster.replicas().choose(requiredVersion, excluded, isShort(), !finish);
+        return cluster.replicas().choose(requiredVersion, excluded, isShort(), getUsualNanos());
       }
       fixed = cluster.replicas().find(forcedId);
     }
     return fixed != null && fixed != excluded && fixed.isServing() ? fixed : null;
   }
 
+  /** Returns the usual latency of the statement, or 0 if that is unknown. */
+  private long getUsualNanos() {
+    return profile == null ? 0 : profile.getUsualLatencyNanos();
+  }
+
   /** Whether the network accounts for much of the statement's usual latency. */
   private boolean isShort() {
-    long usualNanos = profile == null ? 0 : profile.getUsualLatencyNanos();
+    long usualNanos = getUsualNanos();
     return usualNanos > 0
         && usualNanos <= SHORT_ROUND_TRIPS * cluster.barriers().getRoundTripNanos();
   }

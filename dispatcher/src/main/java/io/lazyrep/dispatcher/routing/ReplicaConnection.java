@@ -31,6 +31,15 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private static final long EXPECTED_SILENCE_NANOS =
       ReplicaResponse.HEARTBEAT_INTERVAL.toNanos() * 3 / 2;
 
+  private static final long DEFERRED_SILENCE_NANOS =
+      ReplicaResponse.DEFERRED_HEARTBEAT_INTERVAL.toNanos() * 3 / 2;
+
+  /** The link of a lazy replica is deferred again this long after its last request. */
+  private static final long DEFER_AFTER_NANOS = 1_000_000_000;
+
+  /** The time that it takes to apply one writeset of a backlog. */
+  private static final long APPLY_NANOS = 20_000;
+
   /** Limits the effect on routing of one long statement on an otherwise idle replica. */
   private static final long MAX_STALL_NANOS = 2_000_000;
 
@@ -65,7 +74,9 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private boolean isServing;
   private boolean keepsHome;
   private boolean isFull;
-  private boolean isUnused;
+  private ActiveSet.Tier tier = ActiveSet.Tier.STANDBY;
+  private boolean isDeferred;
+  private long expectedSilenceNanos = EXPECTED_SILENCE_NANOS;
   private boolean isReserved;
   private boolean hasOpenImage;
   private boolean hasLeaderContact;
@@ -77,6 +88,9 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private int inFlightCount;
   private int silentCheckCount;
   private int foreignQueueLength;
+  private long queueLengthSum;
+  private int queueSampleCount;
+  private long deferredNanos;
   private long lagNanos;
   private long penaltyNanos;
   private long lastMessageNanos;
@@ -99,6 +113,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     this.history = history;
     this.servingListener = servingListener;
     this.drains = drains;
+    lastRequestNanos = scheduler.getNanoTime();
   }
 
   /** The abort of a transaction whose replica no longer answers. */
@@ -161,9 +176,40 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     return Math.min(lagNanos, lastMessageNanos - lastApplyNanos);
   }
 
-  /** Whether no dispatcher has recently sent it a transaction, so that it delays its apply. */
-  boolean isUnused() {
-    return isUnused;
+  ActiveSet.Tier getTier() {
+    return tier;
+  }
+
+  void setTier(ActiveSet.Tier newTier, long nowNanos) {
+    tier = newTier;
+    setDeferred(
+        tier == ActiveSet.Tier.LAZY && isIdle() && nowNanos - lastRequestNanos > DEFER_AFTER_NANOS,
+        nowNanos);
+  }
+
+  private void setDeferred(boolean deferred, long nowNanos) {
+    if (deferred != isDeferred && link != null) {
+      isDeferred = deferred;
+      link.send(new ReplicaRequest.Defer(deferred));
+      expectedSilenceNanos =
+          deferred
+              ? DEFERRED_SILENCE_NANOS
+              : Math.min(
+                  expectedSilenceNanos, nowNanos - lastMessageNanos + EXPECTED_SILENCE_NANOS);
+    }
+  }
+
+  /** Whether it can be one of the {@link ActiveSet}. */
+  boolean isUsable(long nowNanos) {
+    return isHealthy(nowNanos) && !isReserved && !isFull;
+  }
+
+  /** Returns the mean queue length in the heartbeats since the last call. */
+  double takeMeanQueueLength() {
+    double mean = (double) queueLengthSum / Math.max(1, queueSampleCount);
+    queueLengthSum = 0;
+    queueSampleCount = 0;
+    return mean;
   }
 
   /** Whether routing avoids it for an old snapshot. See {@link ReplicaReservations}. */
@@ -190,8 +236,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   /** How long the next message has been overdue, or 0. */
   public long getOverdueNanos(long nowNanos) {
     long observedNanos = (silentTickCount + 1) * TICK_INTERVAL.toNanos();
-    return Math.max(
-        0, Math.min(nowNanos - lastMessageNanos, observedNanos) - EXPECTED_SILENCE_NANOS);
+    return Math.max(0, Math.min(nowNanos - lastMessageNanos, observedNanos) - expectedSilenceNanos);
   }
 
   /**
@@ -226,6 +271,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
 
   /** The replica must be serving. {@code guard} runs each call of the attempt's listener. */
   public Attempt createAttempt(Executor guard) {
+    setDeferred(false, scheduler.getNanoTime());
     Attempt attempt = new Attempt(this, nextId, guard);
     attempts.put(nextId++, attempt);
     return attempt;
@@ -256,6 +302,11 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
       waitNanos += Math.min(MAX_STALL_NANOS, (nowNanos - lastProgressNanos) / 4);
     }
     return appliedVersion < requiredVersion ? waitNanos + SERVICE_NANOS + lagNanos : waitNanos;
+  }
+
+  /** The time to apply the writesets up to {@code requiredVersion} that it has deferred. */
+  long estimateCatchUpNanos(long requiredVersion) {
+    return Math.min(deferredNanos, Math.max(0, requiredVersion - appliedVersion) * APPLY_NANOS);
   }
 
   /** Sends the request that {@code requestFactory} creates from an id. The reply may never come. */
@@ -327,6 +378,8 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   @Override
   public void onOpen(Link<ReplicaRequest> openedLink) {
     link = openedLink;
+    isDeferred = false;
+    expectedSilenceNanos = EXPECTED_SILENCE_NANOS;
     linkOpenNanos = scheduler.getNanoTime();
     silentCheckCount = 0;
     silentTickCount = 0;
@@ -337,6 +390,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   public void onMessage(Link<ReplicaRequest> source, ReplicaResponse message) {
     silentTickCount = 0;
     lastMessageNanos = scheduler.getNanoTime();
+    expectedSilenceNanos = isDeferred ? DEFERRED_SILENCE_NANOS : EXPECTED_SILENCE_NANOS;
     if (message instanceof ReplicaResponse.Done done) {
       lastProgressNanos = lastMessageNanos;
       appliedVersion = done.appliedVersion();
@@ -417,7 +471,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     silentCheckCount = 0;
     isServing = heartbeat.isServing() && heartbeat.historyId() == historyId;
     keepsHome = heartbeat.keepsHome() && heartbeat.historyId() == historyId;
-    isUnused = heartbeat.idleDelayNanos() > 0;
+    deferredNanos = heartbeat.idleDelayNanos();
     if (!wasServing) {
       servingSinceNanos = scheduler.getNanoTime();
     }
@@ -432,8 +486,9 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     hasLeaderContact = heartbeat.hasLeaderContact();
     oldestSnapshotVersion = heartbeat.oldestSnapshotVersion();
     foreignQueueLength = Math.max(0, heartbeat.queueLength() - inFlightCount);
-    long sampleNanos =
-        history.getLagNanos(appliedVersion, lastMessageNanos) - heartbeat.idleDelayNanos();
+    queueLengthSum += heartbeat.queueLength();
+    queueSampleCount++;
+    long sampleNanos = history.getLagNanos(appliedVersion, lastMessageNanos) - deferredNanos;
     lagNanos = (lagNanos + Math.max(0, sampleNanos)) / 2;
     penaltyNanos = penaltyNanos * 7 / 8;
     if (isServing && !wasServing) {

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,11 +34,19 @@ public final class ReplicaPool {
   private static final Duration FIRST_LOOKUP_TIMEOUT = Duration.ofMillis(50);
   private static final Duration MAX_LOOKUP_TIMEOUT = Duration.ofSeconds(2);
 
-  /** The expected wait that keeping the second replica of a host idle is worth. */
-  private static final long PACKING_NANOS = 1_500_000;
+  /** The expected wait that keeping a replica outside the {@link ActiveSet} idle is worth. */
+  private static final long STANDBY_BIAS_NANOS = 5_000_000;
 
-  /** The first four replicas of a host have a lower bias. The others are usually cold. */
-  private static final long WARM_BIAS_NANOS = 2 * PACKING_NANOS;
+  private static final long LAZY_BIAS_NANOS = 20_000_000;
+
+  /** A replica that another one has overtaken gives way to a standby. */
+  private static final long FALLING_BEHIND_NANOS = STANDBY_BIAS_NANOS;
+
+  /** A statement that usually takes longer gains more from a host of its own than a batch saves. */
+  private static final long MIN_LONG_STATEMENT_NANOS = 10_000_000;
+
+  /** {@link #chooseByHash} prefers this many replicas of each host. */
+  private static final int HASHED_REPLICAS_PER_HOST = 4;
 
   /** The expected wait that sharing a packet is worth. See journal/separate-machines.md. */
   private static final long SHARED_PACKET_NANOS = 3_000_000;
@@ -57,9 +64,7 @@ public final class ReplicaPool {
   private final Map<ReplicaConnection, Cancellable> connections = new LinkedHashMap<>();
   private ReplicaConnection[] members = new ReplicaConnection[0];
 
-  /** What is added to the expected wait of each member, by its rank among those on its host. */
-  private long[] routingBiasNanos = new long[0];
-
+  private final ActiveSet activeSet = new ActiveSet();
   private boolean hasOneReplicaPerHost;
   private int rotation;
   private @Nullable Drains drains;
@@ -88,13 +93,6 @@ public final class ReplicaPool {
 
   /** A replica that is no longer listed gets no new transaction, and its open ones finish. */
   public void setMembers(List<NodeConfig> replicas) {
-    Map<String, Integer> countsByHost = new HashMap<>();
-    routingBiasNanos =
-        replicas.stream()
-            .mapToInt(replica -> countsByHost.merge(replica.host(), 1, Integer::sum) - 1)
-            .mapToLong(rank -> (long) (PACKING_NANOS * Math.sqrt(rank)))
-            .toArray();
-    hasOneReplicaPerHost = countsByHost.size() == replicas.size();
     members =
         replicas.stream()
             .map(NodeConfig::id)
@@ -104,7 +102,11 @@ public final class ReplicaPool {
                   return member == null ? connect(id) : member;
                 })
             .toArray(ReplicaConnection[]::new);
+    activeSet.setMembers(replicas, id -> Objects.requireNonNull(find(id)));
+    hasOneReplicaPerHost =
+        activeSet.getMembers().stream().allMatch(member -> member.hostRank() == 0);
     updateReservations();
+    activeSet.assignTiers(reactor.getNanoTime());
   }
 
   /** May be called from any thread. */
@@ -130,55 +132,65 @@ public final class ReplicaPool {
   }
 
   /**
-   * Returns the serving replica with the least expected wait. Among replicas that share a host it
-   * prefers the first ones, because a few busy replicas use less CPU than many that each wake for
-   * one transaction. Ties go round-robin.
+   * Returns the serving replica with the least expected wait, and prefers those of the {@link
+   * ActiveSet}. Ties go round-robin.
    */
   public @Nullable ReplicaConnection choose(
       long requiredVersion, @Nullable ReplicaConnection excluded) {
-    return choose(requiredVersion, excluded, false, false);
+    return choose(requiredVersion, excluded, false, 0);
   }
 
   /**
    * Between hosts, a statement that {@code isShort} costs less than its packets and wake-ups, so it
-   * prefers a replica to which a request is about to be flushed. A transaction that {@code
-   * isInteractive} shares no engine round trip with others, so it is spread over the warm replicas
-   * of a host.
+   * prefers a replica to which a request is about to be flushed. A long one may use every host.
+   *
+   * @param usualNanos the usual latency of the statement, or 0 if that is unknown
    */
   public @Nullable ReplicaConnection choose(
       long requiredVersion,
       @Nullable ReplicaConnection excluded,
       boolean isShort,
-      boolean isInteractive) {
+      long usualNanos) {
     long nowNanos = reactor.getNanoTime();
+    boolean isLong =
+        !isShort
+            && (usualNanos > 0 ? usualNanos : resendPolicy.getMedianLatencyNanos())
+                > MIN_LONG_STATEMENT_NANOS;
+    List<ActiveSet.Member> candidates = activeSet.getMembers();
     ReplicaConnection best = null;
     long bestWaitNanos = Long.MAX_VALUE;
     rotation = rotation + 1 >= members.length ? 0 : rotation + 1;
     for (int offset = 0; offset < members.length; offset++) {
-      int index = rotation + offset;
-      int rank = index < members.length ? index : index - members.length;
-      ReplicaConnection member = members[rank];
-      if (member.isServing() && member != excluded) {
-        long biasNanos =
-            isInteractive && routingBiasNanos[rank] < WARM_BIAS_NANOS ? 0 : routingBiasNanos[rank];
-        long waitNanos =
-            member.estimateWaitNanos(requiredVersion, nowNanos)
-                + biasNanos
-                + (member.isReserved() ? RESERVED_BIAS_NANOS : 0);
-        if (member.isFallingBehind(requiredVersion)) {
-          // Its measured lag rises only with the next heartbeats, so it loses its preference now.
-          waitNanos += PACKING_NANOS;
-        }
-        if (isShort && hasOneReplicaPerHost && member.hasUnflushedRequest(nowNanos)) {
-          waitNanos -= SHARED_PACKET_NANOS;
-        }
-        if (waitNanos < bestWaitNanos) {
-          best = member;
-          bestWaitNanos = waitNanos;
-        }
+      int index = rotation + offset - (rotation + offset < members.length ? 0 : members.length);
+      ActiveSet.Member candidate = candidates.get(index);
+      ReplicaConnection member = candidate.connection();
+      if (!member.isServing() || member == excluded) {
+        continue;
+      }
+      long waitNanos =
+          member.estimateWaitNanos(requiredVersion, nowNanos)
+              + (member.isReserved() ? RESERVED_BIAS_NANOS : 0)
+              + (member.isFallingBehind(requiredVersion) ? FALLING_BEHIND_NANOS : 0);
+      if (!isLong || candidate.hostRank() > 0) {
+        waitNanos += getBiasNanos(member.getTier()) + member.estimateCatchUpNanos(requiredVersion);
+      }
+      if (isShort && hasOneReplicaPerHost && member.hasUnflushedRequest(nowNanos)) {
+        waitNanos -= SHARED_PACKET_NANOS;
+      }
+      if (waitNanos < bestWaitNanos) {
+        best = member;
+        bestWaitNanos = waitNanos;
       }
     }
     return best;
+  }
+
+  private static long getBiasNanos(ActiveSet.Tier tier) {
+    return switch (tier) {
+      case ACTIVE -> 0;
+      case STANDBY -> STANDBY_BIAS_NANOS;
+      case LAZY -> LAZY_BIAS_NANOS;
+    };
   }
 
   /** Whether a snapshot that is held for {@code durationNanos} would reserve its replica. */
@@ -195,14 +207,15 @@ public final class ReplicaPool {
 
     ReplicaConnection best = null;
     long bestScore = Long.MIN_VALUE;
-    for (int index = 0; index < members.length; index++) {
-      long hash = Hashing.combine(key, members[index].getId().hashCode());
+    for (ActiveSet.Member candidate : activeSet.getMembers()) {
+      ReplicaConnection member = candidate.connection();
+      long hash = Hashing.combine(key, member.getId().hashCode());
       long score =
-          routingBiasNanos[index] < WARM_BIAS_NANOS && !members[index].isReserved()
+          candidate.hostRank() < HASHED_REPLICAS_PER_HOST && !member.isReserved()
               ? hash & Long.MAX_VALUE
               : hash | Long.MIN_VALUE;
-      if (score >= bestScore && members[index].isHealthy(nowNanos)) {
-        best = members[index];
+      if (score >= bestScore && member.isHealthy(nowNanos)) {
+        best = member;
         bestScore = score;
       }
     }
@@ -211,7 +224,7 @@ public final class ReplicaPool {
 
   /**
    * Returns the responsive replica at the first quartile of lag. Slower replicas do not matter,
-   * because routing avoids them, and neither do reserved ones. Unused replicas count only if that
+   * because routing avoids them, and neither do reserved or lazy ones. Standbys count only if that
    * lowers the result, because routing then moves traffic to them.
    */
   @Nullable ReplicaConnection findLagReference() {
@@ -222,11 +235,12 @@ public final class ReplicaPool {
                 member ->
                     member.isServing()
                         && !member.isReserved()
+                        && member.getTier() != ActiveSet.Tier.LAZY
                         && member.getOverdueNanos(nowNanos) == 0)
             .sorted(Comparator.comparingLong(ReplicaConnection::getLagNanos))
             .toList();
     List<ReplicaConnection> used =
-        responsive.stream().filter(member -> !member.isUnused()).toList();
+        responsive.stream().filter(member -> member.getTier() == ActiveSet.Tier.ACTIVE).toList();
     return Stream.of(used, responsive)
         .filter(candidates -> !candidates.isEmpty())
         .map(candidates -> candidates.get(candidates.size() / 4))
@@ -284,10 +298,15 @@ public final class ReplicaPool {
             historyId,
             reactor,
             history,
-            () -> hasServingReplica = true,
+            this::onReplicaServing,
             () -> Optional.ofNullable(drains));
     connections.put(connection, reactor.connect(ReplicaRequest.PROTOCOL, replicaId, connection));
     return connection;
+  }
+
+  private void onReplicaServing() {
+    hasServingReplica = true;
+    activeSet.assignTiers(reactor.getNanoTime());
   }
 
   private void updateReservations() {
@@ -297,6 +316,7 @@ public final class ReplicaPool {
   private void onTick() {
     connections.keySet().forEach(ReplicaConnection::recordTick);
     updateReservations();
+    activeSet.update(reactor.getNanoTime());
   }
 
   private void maintainLinks() {

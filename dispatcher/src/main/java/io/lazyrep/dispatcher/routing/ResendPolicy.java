@@ -27,6 +27,10 @@ public final class ResendPolicy {
         MIN_DELAY_NANOS, LATENCY_FACTOR * Math.max(medianLatency.getNanos(), usualNanos));
   }
 
+  long getMedianLatencyNanos() {
+    return medianLatency.getNanos();
+  }
+
   public boolean tryAcquirePermit() {
     if (credit < ATTEMPTS_PER_RESEND) {
       return false;

@@ -32,6 +32,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
   private final FakeCertifier certifier;
   private long heldVersion = Long.MAX_VALUE;
   private Link<ReplicaResponse> link;
+  private int tickCount;
 
   final SimulatedReactor reactor;
   final FakeHome home;
@@ -44,6 +45,8 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
   boolean isFull;
   boolean reportsPlainReads;
   long idleDelayNanos;
+  int foreignQueueLength;
+  boolean isDeferred;
 
   boolean hasOpenImage;
   String verifier = SimulatedCluster.VERIFIER;
@@ -53,7 +56,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
     this.certifier = certifier;
     home = new FakeHome(this, certifier);
     reactor.serve(ReplicaRequest.PROTOCOL, () -> this);
-    reactor.scheduleRepeating(ReplicaResponse.HEARTBEAT_INTERVAL, this::sendHeartbeat);
+    reactor.scheduleRepeating(ReplicaResponse.HEARTBEAT_INTERVAL, this::onTick);
   }
 
   long getAppliedVersion() {
@@ -75,6 +78,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
   @Override
   public void onOpen(Link<ReplicaResponse> openedLink) {
     link = openedLink;
+    isDeferred = false;
   }
 
   @Override
@@ -92,6 +96,9 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
       attempts
           .computeIfAbsent(run.attemptId(), id -> new FakeAttempt(this, source, id, run.start()))
           .startRun(run);
+    } else if (request instanceof ReplicaRequest.Defer defer) {
+      isDeferred = defer.isDeferred();
+      sendHeartbeat();
     } else if (request instanceof ReplicaRequest.Abort abort) {
       attempts.remove(abort.attemptId());
     } else if (request instanceof ReplicaRequest.RollBack rollBack) {
@@ -155,15 +162,21 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
     return Optional.ofNullable(attempts.get(attemptId));
   }
 
-  private void sendHeartbeat() {
+  private void onTick() {
     List.copyOf(attempts.values()).forEach(FakeAttempt::proceed);
+    if (++tickCount % 10 == 0 || !isDeferred) {
+      sendHeartbeat();
+    }
+  }
+
+  private void sendHeartbeat() {
     if (link != null) {
       link.send(
           new ReplicaResponse.Heartbeat(
               true,
               0,
               getAppliedVersion(),
-              attempts.size(),
+              attempts.size() + foreignQueueLength,
               idleDelayNanos,
               isFull,
               attempts.values().stream()

@@ -9,7 +9,10 @@ import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
-/** Measures the time from learning that a version is committed until it is applied. */
+/**
+ * Measures the time from learning that a version is committed until it is applied, without the time
+ * for which {@link ApplyPacing} has deferred it.
+ */
 public final class ApplyLag {
   /** While apply is stalled, later reports are not sampled. */
   private static final int MAX_SAMPLES = 100_000;
@@ -20,9 +23,12 @@ public final class ApplyLag {
   private final Timer timer;
   private final Deque<Sample> samples = new ArrayDeque<>();
   private long latestVersion;
+  private long deferralEndNanos;
+  private volatile boolean isDeferring;
 
   public ApplyLag(Scheduler scheduler, MeterRegistry metrics) {
     this.scheduler = scheduler;
+    deferralEndNanos = scheduler.getNanoTime();
     timer =
         Timer.builder("lazyrep.replica.apply_lag")
             .serviceLevelObjectives(
@@ -45,10 +51,30 @@ public final class ApplyLag {
     }
   }
 
+  /** {@code deferring} is whether the engine is idle although writesets are queued. */
+  public void setDeferring(boolean deferring) {
+    if (isDeferring && !deferring) {
+      deferralEndNanos = scheduler.getNanoTime();
+    }
+    isDeferring = deferring;
+  }
+
+  /** May be called from any thread. */
+  public boolean isDeferring() {
+    return isDeferring;
+  }
+
+  /** The time for which the oldest version that is not applied has been deferred. */
+  public long getDeferredNanos() {
+    long endNanos = isDeferring ? scheduler.getNanoTime() : deferralEndNanos;
+    return samples.isEmpty() ? 0 : Math.max(0, endNanos - samples.element().nanoTime());
+  }
+
   public void recordApplied(long version) {
     long nowNanos = scheduler.getNanoTime();
     while (!samples.isEmpty() && samples.element().version() <= version) {
-      timer.record(nowNanos - samples.remove().nanoTime(), TimeUnit.NANOSECONDS);
+      long ageNanos = nowNanos - samples.remove().nanoTime();
+      timer.record(Math.min(ageNanos, nowNanos - deferralEndNanos), TimeUnit.NANOSECONDS);
     }
   }
 }

@@ -33,10 +33,8 @@ import org.slf4j.LoggerFactory;
 public final class StreamApplier implements CertifierClient.StreamListener {
   private static final Logger LOG = LoggerFactory.getLogger(StreamApplier.class);
 
-  /** A batch becomes visible at once, so readers wait for all of it. */
-  static final int MAX_BATCH_WRITESETS = 2000;
-
-  private static final int MAX_BATCH_BYTES = 1 << 20;
+  /** A writeset of this size is not deferred for long, like the parts of a large transaction. */
+  private static final int MIN_URGENT_BYTES = 64 << 10;
 
   /** The stream is paused above this many queued bytes. */
   private static final int MAX_QUEUED_BYTES = 32 << 20;
@@ -53,6 +51,9 @@ public final class StreamApplier implements CertifierClient.StreamListener {
 
     /** A schema change is about to become visible. */
     void onSchemaChange(long version);
+
+    /** {@code isDeferring} is whether queued writesets wait only for a larger batch. */
+    default void onDeferralChange(boolean isDeferring) {}
 
     void onApplied(long version, int writesetCount);
 
@@ -105,6 +106,11 @@ public final class StreamApplier implements CertifierClient.StreamListener {
   private long startedVersion;
   private long startedHash;
   private long lastBatchNanoTime;
+  private long timerNanoTime;
+
+  /** The last version whose apply other nodes may wait for without asking this replica. */
+  private long urgentVersion;
+
   private boolean isStreamPaused;
   private boolean isEngineBusy;
   private boolean isStopped;
@@ -225,6 +231,9 @@ public final class StreamApplier implements CertifierClient.StreamListener {
       if (SkippedVersions.isAnnouncement(queue.getLast())) {
         checkAnnouncement(writeset.version());
       }
+      if (writeset.changesSchema() || writeset.changes().length >= MIN_URGENT_BYTES) {
+        urgentVersion = writeset.version();
+      }
       queuedBytes += getSize(queue.getLast());
       engine.prefetch(queue.getLast());
     }
@@ -273,7 +282,10 @@ public final class StreamApplier implements CertifierClient.StreamListener {
         applyWhenDue();
       }
     }
-    if (isEngineBusy && !isStopped && plannedAfterVersion != startedVersion && hasFullBatch()) {
+    if (isEngineBusy
+        && !isStopped
+        && plannedAfterVersion != startedVersion
+        && hasFullBatch(getBatchLimits())) {
       plannedAfterVersion = startedVersion;
       List<CommittedWriteset> nextBatch = listNextBatch();
       if (!nextBatch.isEmpty()) {
@@ -315,18 +327,39 @@ public final class StreamApplier implements CertifierClient.StreamListener {
     onUnavailable("the log lacks the partly applied version " + batchEnd.version(), true);
   }
 
-  private boolean hasFullBatch() {
-    return queue.size() >= MAX_BATCH_WRITESETS || queuedBytes >= MAX_BATCH_BYTES;
+  private boolean hasFullBatch(ApplyPacing.Limits limits) {
+    return queue.size() >= limits.writesetCount() || queuedBytes >= limits.byteCount();
+  }
+
+  /** Returns the limits at which the next batch is due. */
+  private ApplyPacing.Limits getDueLimits() {
+    if (engine.hasPendingCommits()
+        || appliedVersion.hasWaiterUpTo(receivedVersion)
+        || !snapshotRequests.isEmpty()) {
+      return ApplyPacing.CATCH_UP;
+    }
+    return pacing.getLimits(urgentVersion > startedVersion ? 0 : queue.size());
+  }
+
+  /** A replica with a backlog uses no smaller batches than one that a transaction waits for. */
+  private ApplyPacing.Limits getBatchLimits() {
+    ApplyPacing.Limits limits = getDueLimits();
+    return limits.writesetCount() > ApplyPacing.CATCH_UP.writesetCount()
+        ? limits
+        : ApplyPacing.CATCH_UP;
   }
 
   private void applyWhenDue() {
-    long delayNanos = lastBatchNanoTime + pacing.getIntervalNanos() - scheduler.getNanoTime();
-    if (delayNanos <= 0
-        || hasFullBatch()
-        || engine.hasPendingCommits()
-        || appliedVersion.hasWaiterUpTo(receivedVersion)) {
+    ApplyPacing.Limits limits = getDueLimits();
+    long dueNanoTime = lastBatchNanoTime + limits.intervalNanos();
+    long delayNanos = dueNanoTime - scheduler.getNanoTime();
+    if (delayNanos <= 0 || hasFullBatch(limits)) {
+      endDeferral();
       apply(listNextBatch());
-    } else if (intervalTimer == null) {
+    } else if (intervalTimer == null || dueNanoTime - timerNanoTime < 0) {
+      endDeferral();
+      listener.onDeferralChange(true);
+      timerNanoTime = dueNanoTime;
       intervalTimer =
           scheduler.schedule(
               Duration.ofNanos(delayNanos),
@@ -337,13 +370,22 @@ public final class StreamApplier implements CertifierClient.StreamListener {
     }
   }
 
+  private void endDeferral() {
+    listener.onDeferralChange(false);
+    if (intervalTimer != null) {
+      intervalTimer.cancel();
+      intervalTimer = null;
+    }
+  }
+
   private List<CommittedWriteset> listNextBatch() {
+    ApplyPacing.Limits limits = getBatchLimits();
     List<CommittedWriteset> batch = new ArrayList<>();
-    long lastVersion = Math.min(getNextSnapshotVersion(), startedVersion + MAX_BATCH_WRITESETS);
+    long lastVersion = Math.min(getNextSnapshotVersion(), startedVersion + limits.writesetCount());
     lastVersion = Math.min(lastVersion, failures.getBatchLimit(startedVersion + 1));
     long batchBytes = 0;
     for (CommittedWriteset next : queue) {
-      if (batchBytes >= MAX_BATCH_BYTES
+      if (batchBytes >= limits.byteCount()
           || next.version() > lastVersion
           || isHeld(next)
           || (SkippedVersions.isAnnouncement(next) && next.version() > checkedAnnouncementVersion)
@@ -373,10 +415,6 @@ public final class StreamApplier implements CertifierClient.StreamListener {
     startedVersion = last.version();
     startedHash = last.hash();
     lastBatchNanoTime = scheduler.getNanoTime();
-    if (intervalTimer != null) {
-      intervalTimer.cancel();
-      intervalTimer = null;
-    }
     if (last.changesSchema()) {
       listener.onSchemaChange(last.version());
     }
@@ -385,6 +423,7 @@ public final class StreamApplier implements CertifierClient.StreamListener {
         engine.apply(batch),
         () -> {
           if (!isStopped) {
+            pacing.recordBatch(scheduler.getNanoTime() - lastBatchNanoTime);
             failures.recordApplied(last.version());
             listener.onApplied(last.version(), batch.size());
             if (incompleteBatchEnd != null) {
@@ -399,6 +438,7 @@ public final class StreamApplier implements CertifierClient.StreamListener {
   }
 
   private void openSnapshot(SnapshotRequest request) {
+    endDeferral();
     CompletableFuture<Snapshot> result = request.result();
     isEngineBusy = true;
     CompletableFuture<EngineSnapshot> opened =

@@ -54,6 +54,7 @@ public final class DispatcherConnection
   private int queueLength;
   private long silentCheckCount;
   private long queueCheckCount;
+  private boolean isDeferred;
 
   public DispatcherConnection(ReplicaAgent agent) {
     this.agent = agent;
@@ -173,6 +174,12 @@ public final class DispatcherConnection
                   .thenApply(
                       verifier ->
                           new ReplicaResponse.Verifier(fetch.requestId(), verifier.orElse(null))));
+    } else if (message instanceof ReplicaRequest.Defer defer) {
+      isDeferred = defer.isDeferred();
+      agent.updateLaziness();
+      if (!isDeferred) {
+        sendHeartbeat(agent.findPeriodicHeartbeat());
+      }
     } else if (!(message instanceof ReplicaRequest.KeepAlive)) {
       throw new IllegalStateException("unhandled request " + message.getClass());
     }
@@ -331,7 +338,7 @@ public final class DispatcherConnection
     pinnedSessions.clear();
   }
 
-  public void sendHeartbeat(ReplicaResponse.Heartbeat heartbeat) {
+  public void sendHeartbeat(ReplicaResponse.@Nullable Heartbeat heartbeat) {
     Objects.requireNonNull(sender).sendHeartbeat(heartbeat);
   }
 
@@ -383,6 +390,11 @@ public final class DispatcherConnection
 
   public boolean isIdle() {
     return attempts.isEmpty();
+  }
+
+  /** See {@link ReplicaRequest.Defer}. */
+  public boolean isDeferred() {
+    return isDeferred;
   }
 
   public int getQueueLength() {
