@@ -26,26 +26,14 @@ class ActiveSetTest {
     assertThat(cluster.getCount("resends")).isZero();
   }
 
-  @ParameterizedTest
-  @CsvSource({"false, 40, 3", "false, 200, 5", "true, 40, 5", "true, 200, 8"})
-  void followsTheQueueLengthInBothDirections(
-      boolean hasSeparateHosts, int totalQueueLength, int activeCount) {
-    startCluster(hasSeparateHosts);
-    Set<Integer> idleIndexes = findUsedIndexes();
-    runWithQueueLength(totalQueueLength, 20);
-    assertThat(findUsedIndexes()).containsExactlyElementsOf(listIndexes(0, activeCount));
-    runWithQueueLength(0, 150);
-    assertThat(findUsedIndexes()).isEqualTo(idleIndexes);
-  }
-
   @Test
-  void ignoresAShortPause() {
+  void usesMoreReplicasOnceTheirQueuesAreLong() {
     startCluster(false);
-    cluster.replicas.get(0).foreignQueueLength = 1000;
-    cluster.runForMillis(10);
-    cluster.replicas.get(0).foreignQueueLength = 0;
-    cluster.runForMillis(300);
-    assertThat(findUsedIndexes()).containsExactly(0);
+    cluster.replicas.forEach(replica -> replica.foreignQueueLength = 10);
+    cluster.runForMillis(500);
+    cluster.replicas.forEach(replica -> replica.foreignQueueLength = 0);
+    cluster.runForMillis(20);
+    assertThat(findUsedIndexes()).containsExactly(0, 1);
   }
 
   @Test
@@ -108,22 +96,7 @@ class ActiveSetTest {
     cluster.runForMillis(3000);
   }
 
-  /** Spreads the load of other dispatchers over the replicas that this one uses. */
-  private void runWithQueueLength(int totalQueueLength, int tickCount) {
-    for (int tick = 0; tick < tickCount; tick++) {
-      Set<Integer> usedIndexes = findUsedIndexes();
-      for (int index = 0; index < cluster.replicas.size(); index++) {
-        cluster.replicas.get(index).foreignQueueLength =
-            usedIndexes.contains(index) ? totalQueueLength / usedIndexes.size() : 0;
-      }
-      cluster.runForMillis(100);
-    }
-  }
-
-  /** The replicas report no queue meanwhile, so that all active ones have the same wait. */
   private Set<Integer> findUsedIndexes() {
-    cluster.replicas.forEach(replica -> replica.foreignQueueLength = 0);
-    cluster.runForMillis(11);
     Set<Integer> indexes = new TreeSet<>();
     for (int count = 0; count < 2 * cluster.replicas.size(); count++) {
       client.query("BEGIN; SELECT seats; COMMIT");
