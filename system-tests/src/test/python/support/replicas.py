@@ -53,12 +53,16 @@ def check_replicas(cluster, sql, expected_rows):
         f"expected {expected_rows}, rows by replica: {rows_by_replica}")
 
 
-def execute_on_server(cluster, replica_id, sql, parameters=None, autocommit=False):
-    """Runs `sql` on the replica's own socket, and returns its rows."""
+def connect_to_server(cluster, replica_id):
+    """Returns a connection to the replica's own socket."""
     with open(f"{cluster.directory}/data/{replica_id}/engine/data/postmaster.pid") as file:
         _, _, _, port, socket_directory, *_ = file.read().split("\n")
-    with contextlib.closing(psycopg2.connect(
-            host=socket_directory, port=port, user="lazyrep_agent", dbname="lazyrep")) as connection:
+    return psycopg2.connect(host=socket_directory, port=port, user="lazyrep_agent", dbname="lazyrep")
+
+
+def execute_on_server(cluster, replica_id, sql, parameters=None, autocommit=False):
+    """Runs `sql` on the replica's own socket, and returns its rows."""
+    with contextlib.closing(connect_to_server(cluster, replica_id)) as connection:
         connection.autocommit = autocommit
         return execute(connection, sql, parameters)
 

@@ -17,7 +17,7 @@ public final class CertifierSettings {
           3_145_000,
           256,
           "How many conflict keys the certifier remembers, at 27 bytes each, with a quarter as many"
-              + " transaction ids. A transaction with an older snapshot aborts if its tables changed.");
+              + " transaction ids. Older keys are kept as ranges.");
 
   public static final Setting<Duration> LOCK_LEASE =
       Setting.ofMillis(

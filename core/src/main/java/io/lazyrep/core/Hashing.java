@@ -41,11 +41,16 @@ public final class Hashing {
 
   /** Extends {@code seed} with a signed big-endian integer of 1 to 8 bytes, whatever its width. */
   public static long combineInteger(long seed, byte[] bytes, int offset, int length) {
+    return combine(seed, readInteger(bytes, offset, length));
+  }
+
+  /** Returns the signed big-endian integer of 1 to 8 bytes at {@code offset}. */
+  public static long readInteger(byte[] bytes, int offset, int length) {
     long value = bytes[offset];
     for (int index = 1; index < length; index++) {
       value = value << 8 | (bytes[offset + index] & 0xff);
     }
-    return combine(seed, value);
+    return value;
   }
 
   public static long hash(long seed, byte[] bytes) {

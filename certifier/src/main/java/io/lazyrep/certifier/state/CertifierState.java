@@ -52,12 +52,19 @@ public final class CertifierState {
     }
   }
 
+  /** The stored form of the key ranges. */
+  record Ranges(RangeHistory.Image history, LargeTransactions.RangeImage locks) {
+    static final Ranges NOT_STARTED =
+        new Ranges(RangeHistory.Image.NOT_STARTED, LargeTransactions.RangeImage.EMPTY);
+  }
+
   private static final CommandResult DONE = new CommandResult.Done();
 
   /** The outcome of an abort is the negative of its cause's index here, counted from 1. */
   private static final List<Cause> CAUSES = List.of(Cause.values());
 
   private final ConflictWindow window;
+  private final RangeHistory rangeHistory;
   private final ConflictDetector conflicts;
   private final RecentScopes scopes;
   private final LockTable locks;
@@ -89,6 +96,7 @@ public final class CertifierState {
         LargeTransactions.Image.EMPTY,
         LeaseTable.Image.EMPTY,
         History.startAfter(0),
+        Ranges.NOT_STARTED,
         List.of());
   }
 
@@ -97,11 +105,13 @@ public final class CertifierState {
       LargeTransactions.Image largeImage,
       LeaseTable.Image leaseImage,
       History history,
+      Ranges ranges,
       List<Generation> generations) {
     position = image.position();
     logBytes = image.logBytes();
     window = new ConflictWindow(image.window(), generations);
-    conflicts = new ConflictDetector(image.conflicts(), window);
+    rangeHistory = new RangeHistory(ranges.history(), window);
+    conflicts = new ConflictDetector(image.conflicts(), window, rangeHistory);
     scopes = new RecentScopes(position.version());
     locks = new LockTable(image.locks());
     lockCommits = new LockCommitVersions(position.version());
@@ -110,9 +120,11 @@ public final class CertifierState {
     storage = image.storage();
     committedIds = new CommittedIds(history.ids());
     commitTimes = new CommitTimes(history.times());
-    largeTransactions = new LargeTransactions(largeImage);
+    largeTransactions = new LargeTransactions(largeImage, ranges.locks());
     leases = new LeaseTable(leaseImage, largeTransactions);
-    large = new LargeCertification(largeTransactions, conflicts, window, leases, new LargeLog());
+    large =
+        new LargeCertification(
+            largeTransactions, conflicts, window, rangeHistory, leases, new LargeLog());
   }
 
   /** Applies the command that client {@code clientId} sent as {@code requestId}. */
@@ -211,6 +223,7 @@ public final class CertifierState {
       storage = storage.withCertifierCount(term.certifierCount());
     } else if (command instanceof Command.RecordUpgrade) {
       counters.recordUpgrade(position.version());
+      rangeHistory.start(position.version());
     } else if (command instanceof Command.ReportDiskSpace report) {
       storage = storage.withDiskSpace(report);
     } else if (command instanceof Command.ReportBackup report) {
@@ -489,6 +502,7 @@ public final class CertifierState {
         largeTransactions.exportImage(),
         leases.exportImage(),
         new History(committedIds.exportImage(), commitTimes.exportImage()),
+        new Ranges(rangeHistory.exportImage(), largeTransactions.exportRanges()),
         window.captureGenerations());
   }
 

@@ -37,6 +37,7 @@ final class ConflictDetector {
   private static final int MAX_WRITTEN_TABLES = 50_000;
 
   private final ConflictWindow window;
+  private final RangeHistory history;
   private final Map<String, TableVersions> tables = new LinkedHashMap<>();
   private final ChangeGroups groups = new ChangeGroups(tables);
 
@@ -50,7 +51,8 @@ final class ConflictDetector {
   /** An upper bound of the versions of every table that is not in {@code tables}. */
   private long prunedVersion;
 
-  ConflictDetector(Image image, ConflictWindow window) {
+  ConflictDetector(Image image, ConflictWindow window, RangeHistory history) {
+    this.history = history;
     this.window = window;
     schemaVersion = image.schemaVersion();
     prunedVersion = image.prunedVersion();
@@ -93,7 +95,7 @@ final class ConflictDetector {
         return new Aborted(Cause.CONFLICT, versions.access(), access.table(), 0);
       }
       boolean hasKeys = access.exclusiveKeys().length > 0 || access.sharedKeys().length > 0;
-      if (hasKeys && keyVersion < window.getEvictedVersion()) {
+      if (hasKeys && history.mayConflictWithEvictedKeys(access, keyVersion)) {
         return new Aborted(Cause.SNAPSHOT_TOO_OLD, committedVersion, access.table(), 0);
       }
       Aborted conflict = findKeyConflict(access, keyVersion);
@@ -134,6 +136,7 @@ final class ConflictDetector {
       boolean isExclusive = access.mode() == Mode.EXCLUSIVE || keyCount > remainingKeys;
       if (!isExclusive) {
         remainingKeys -= keyCount;
+        history.recordAccess(access, version);
         for (long key : access.exclusiveKeys()) {
           window.putKey(key, version);
         }

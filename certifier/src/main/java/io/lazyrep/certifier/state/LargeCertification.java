@@ -5,11 +5,9 @@ import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.Verdict.Aborted;
 import io.lazyrep.core.certification.message.Verdict.Cause;
 import io.lazyrep.core.large.LargeRecord;
-import io.lazyrep.core.large.LockCoverage;
 import io.lazyrep.core.lease.HomeOrigin;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +26,7 @@ final class LargeCertification {
   private final LargeTransactions transactions;
   private final ConflictDetector conflicts;
   private final ConflictWindow window;
+  private final RangeHistory history;
   private final LeaseTable leases;
   private final Log log;
 
@@ -35,11 +34,13 @@ final class LargeCertification {
       LargeTransactions transactions,
       ConflictDetector conflicts,
       ConflictWindow window,
+      RangeHistory history,
       LeaseTable leases,
       Log log) {
     this.transactions = transactions;
     this.conflicts = conflicts;
     this.window = window;
+    this.history = history;
     this.leases = leases;
     this.log = log;
   }
@@ -47,12 +48,12 @@ final class LargeCertification {
   CommandResult addPart(long clientId, Command.AddPart part, @Nullable HomeOrigin origin) {
     int expectedIndex = transactions.getCommandCount(part.largeId());
     if (part.index() < expectedIndex) {
-      // A repetition. Reporting no table as unchanged is safe.
+      // A repetition.
       return new CommandResult.PartAdded(log.getCommittedVersion(), List.of());
     } else if (part.index() > expectedIndex) {
       return abortTransaction(part.largeId(), createAbort(Cause.RESOLVED));
     }
-    transactions.evictCommits(window.getEvictedVersion());
+    transactions.evictCommits(history.getEvictedVersion());
     Aborted abort = findAbort(part, origin);
     // A transaction that holds no lock yet can wait without a deadlock.
     if (part.index() == 0
@@ -61,11 +62,11 @@ final class LargeCertification {
     } else if (abort != null) {
       return abortTransaction(part.largeId(), abort);
     }
-    transactions.addLocks(clientId, part, window.getCapacityKeys());
+    transactions.addLocks(clientId, part, window.getCapacityKeys(), history.isStarted());
     if (part.writeset().changes().length > 0) {
       log.appendChanges(part.writeset().changes());
     }
-    return new CommandResult.PartAdded(log.getCommittedVersion(), listUnchangedTables(part));
+    return new CommandResult.PartAdded(log.getCommittedVersion(), List.of());
   }
 
   private @Nullable Aborted findAbort(Command.AddPart part, @Nullable HomeOrigin origin) {
@@ -85,25 +86,6 @@ final class LargeCertification {
             leases.uncheckLockedKeys(part.writeset(), origin),
             part.largeId(),
             log.getCommittedVersion());
-  }
-
-  /** Lists the coarsely locked tables in which no key can conflict any more. */
-  private List<String> listUnchangedTables(Command.AddPart part) {
-    List<String> tables = new ArrayList<>();
-    part.coarseTables()
-        .forEach(
-            (table, coverage) -> {
-              ConflictDetector.TableVersions versions = conflicts.getVersions(table);
-              long lastVersion =
-                  coverage == LockCoverage.WRITER_KEYS
-                      ? Math.max(versions.write(), versions.exclusive())
-                      : versions.access();
-              if (lastVersion <= part.writeset().snapshotVersion()
-                  && !transactions.isSharedWithOthers(table, part.largeId())) {
-                tables.add(table);
-              }
-            });
-    return tables;
   }
 
   CommandResult readReports(long largeId) {

@@ -8,8 +8,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** The lock of one large transaction on one table. */
+/**
+ * The lock of one large transaction on one table. It covers every key that was added: exactly, or
+ * after {@link #discardKeys} with their ranges.
+ */
 final class LargeTableLock {
   /** The stored form. {@code keyArrays} holds the members of {@code keys}. */
   record Image(LockCoverage coverage, List<long[]> keyArrays) {}
@@ -19,6 +24,8 @@ final class LargeTableLock {
   /** With several sets, the growth of one is a short pause. */
   private static final int SET_COUNT = 16;
 
+  private static final int MAX_RANGE_COUNT = 1024;
+
   private final LongOpenHashSet[] keySets = new LongOpenHashSet[SET_COUNT];
 
   /** The arrays never change, so a snapshot need not copy them. */
@@ -27,11 +34,16 @@ final class LargeTableLock {
   private LockCoverage coverage;
   private int keyCount;
 
-  LargeTableLock() {
-    this(new Image(LockCoverage.KEYS, List.of()));
+  /** Narrows {@link LockCoverage#ALL_KEYS}. It is null if it could lack a locked key. */
+  private @Nullable KeyRanges ranges;
+
+  LargeTableLock(boolean hasRanges) {
+    coverage = LockCoverage.KEYS;
+    ranges = hasRanges ? new KeyRanges(MAX_RANGE_COUNT) : null;
   }
 
-  LargeTableLock(Image image) {
+  LargeTableLock(Image image, KeyRanges.@Nullable Image rangeImage) {
+    ranges = rangeImage == null ? null : new KeyRanges(rangeImage);
     coverage = image.coverage();
     image.keyArrays().forEach(this::addKeys);
   }
@@ -42,6 +54,9 @@ final class LargeTableLock {
     } else if (coverage == LockCoverage.KEYS) {
       addKeys(access.exclusiveKeys());
       addKeys(Arrays.stream(access.sharedKeys()).map(key -> key ^ SHARED_KEY_MASK).toArray());
+    }
+    if (ranges != null) {
+      ranges.addAccess(access);
     }
   }
 
@@ -64,6 +79,16 @@ final class LargeTableLock {
 
   /** Frees the keys. {@code wider} must cover them, and all that are added later. */
   void widenCoverage(LockCoverage wider) {
+    ranges = null;
+    replaceKeys(wider);
+  }
+
+  /** Frees the keys, and keeps their ranges. */
+  void discardKeys() {
+    replaceKeys(LockCoverage.ALL_KEYS);
+  }
+
+  private void replaceKeys(LockCoverage wider) {
     coverage = Collections.max(List.of(coverage, wider));
     Arrays.fill(keySets, null);
     keyArrays.clear();
@@ -84,7 +109,10 @@ final class LargeTableLock {
         access.exclusiveKeys().length > 0 || access.mode() != TableAccess.Mode.REFERENCE;
     return switch (coverage) {
       case TABLE -> true;
-      case ALL_KEYS -> access.sharedKeys().length > 0 || isWriter;
+      case ALL_KEYS ->
+          ranges != null
+              ? ranges.mayConflictWith(access)
+              : access.sharedKeys().length > 0 || isWriter;
       case WRITER_KEYS -> isWriter;
       case KEYS ->
           Arrays.stream(access.exclusiveKeys())
@@ -96,6 +124,10 @@ final class LargeTableLock {
   private boolean hasKey(long key) {
     LongOpenHashSet keys = keySets[(int) key & (SET_COUNT - 1)];
     return keys != null && keys.contains(key);
+  }
+
+  Optional<KeyRanges.Image> exportRanges() {
+    return Optional.ofNullable(ranges).map(KeyRanges::exportImage);
   }
 
   Image exportImage() {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The locks of large transactions. An open one has passed certification for the keys that it has
  * locked, and other writesets wait for it. A committed one conflicts with older snapshots. These
- * keys stay outside the conflict window, and beyond a limit whole tables take their place.
+ * keys stay outside the conflict window, and beyond a limit their ranges take their place.
  */
 final class LargeTransactions {
   /** The stored form of one transaction. {@code version} is 0 while it is open. */
@@ -35,6 +35,11 @@ final class LargeTransactions {
   /** The stored form. */
   record Image(List<EntryImage> entries) {
     static final Image EMPTY = new Image(List.of());
+  }
+
+  /** The stored form of the ranges, by id and table. */
+  record RangeImage(Map<Long, Map<String, KeyRanges.Image>> entries) {
+    static final RangeImage EMPTY = new RangeImage(Map.of());
   }
 
   /** Each open transaction takes a connection on every replica. */
@@ -60,8 +65,8 @@ final class LargeTransactions {
       this.changesSchema = changesSchema;
     }
 
-    LargeTableLock getLock(String table) {
-      return tables.computeIfAbsent(table, name -> new LargeTableLock());
+    LargeTableLock getLock(String table, boolean hasRanges) {
+      return tables.computeIfAbsent(table, name -> new LargeTableLock(hasRanges));
     }
 
     boolean isConfined() {
@@ -78,12 +83,18 @@ final class LargeTransactions {
   /** Oldest first. */
   private final List<Entry> committed = new ArrayList<>();
 
-  LargeTransactions(Image image) {
+  LargeTransactions(Image image, RangeImage rangeImage) {
     for (EntryImage stored : image.entries()) {
       Entry entry = new Entry(stored.largeId(), stored.clientId(), stored.changesSchema());
       entry.commandCount = stored.commandCount();
       entry.version = stored.version();
-      stored.tables().forEach((table, lock) -> entry.tables.put(table, new LargeTableLock(lock)));
+      Map<String, KeyRanges.Image> ranges =
+          rangeImage.entries().getOrDefault(entry.largeId, Map.of());
+      stored
+          .tables()
+          .forEach(
+              (table, lock) ->
+                  entry.tables.put(table, new LargeTableLock(lock, ranges.get(table))));
       if (entry.version == 0) {
         open.put(entry.largeId, entry);
       } else {
@@ -161,12 +172,6 @@ final class LargeTransactions {
     return null;
   }
 
-  /** Whether an open transaction other than {@code ownId} has a lock on {@code table}. */
-  boolean isSharedWithOthers(String table, long ownId) {
-    return open.values().stream()
-        .anyMatch(entry -> entry.largeId != ownId && entry.tables.containsKey(table));
-  }
-
   /** Lists the tables that the open transactions of other clients have accessed. */
   TableSet listOpenTablesOfOthers(long clientId) {
     return TableSet.copyOf(
@@ -176,18 +181,23 @@ final class LargeTransactions {
             .toList());
   }
 
-  /** Takes the locks of {@code part}, which has passed certification. */
-  void addLocks(long clientId, Command.AddPart part, long maxKeyCount) {
+  /**
+   * Takes the locks of {@code part}, which has passed certification.
+   *
+   * @param hasRanges false in the logs of formats 1 to 4, which lock whole tables instead
+   */
+  void addLocks(long clientId, Command.AddPart part, long maxKeyCount, boolean hasRanges) {
     Entry entry =
         open.computeIfAbsent(
             part.largeId(), id -> new Entry(id, clientId, part.writeset().changesSchema()));
     entry.commandCount++;
-    part.coarseTables().forEach((table, coverage) -> entry.getLock(table).widenCoverage(coverage));
+    part.coarseTables()
+        .forEach((table, coverage) -> entry.getLock(table, hasRanges).widenCoverage(coverage));
     for (TableAccess access : part.writeset().tables()) {
-      LargeTableLock lock = entry.getLock(access.table());
+      LargeTableLock lock = entry.getLock(access.table(), hasRanges);
       lock.addAccess(access);
       if (lock.getKeyCount() > 0 && !freeKeys(maxKeyCount)) {
-        lock.widenCoverage(LockCoverage.ALL_KEYS);
+        lock.discardKeys();
       }
     }
   }
@@ -199,7 +209,7 @@ final class LargeTransactions {
       for (LargeTableLock lock : committed.get(index).tables.values()) {
         if (lock.getKeyCount() > 0) {
           keyCount -= lock.getKeyCount();
-          lock.widenCoverage(LockCoverage.ALL_KEYS);
+          lock.discardKeys();
         }
       }
     }
@@ -216,7 +226,7 @@ final class LargeTransactions {
     if (committed.size() > MAX_COMMITTED_COUNT) {
       Entry oldest = committed.remove(0);
       for (String table : oldest.tables.keySet()) {
-        committed.get(0).getLock(table).widenCoverage(LockCoverage.ALL_KEYS);
+        committed.get(0).getLock(table, false).widenCoverage(LockCoverage.ALL_KEYS);
       }
     }
   }
@@ -267,6 +277,17 @@ final class LargeTransactions {
 
   Image exportImage() {
     return new Image(streamEntries().map(LargeTransactions::exportEntry).toList());
+  }
+
+  RangeImage exportRanges() {
+    Map<Long, Map<String, KeyRanges.Image>> entries = new LinkedHashMap<>();
+    for (Entry entry : streamEntries().toList()) {
+      Map<String, KeyRanges.Image> tables = new LinkedHashMap<>();
+      entry.tables.forEach(
+          (table, lock) -> lock.exportRanges().ifPresent(ranges -> tables.put(table, ranges)));
+      entries.put(entry.largeId, tables);
+    }
+    return new RangeImage(entries);
   }
 
   private static EntryImage exportEntry(Entry entry) {

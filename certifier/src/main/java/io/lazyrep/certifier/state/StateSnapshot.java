@@ -21,12 +21,16 @@ public final class StateSnapshot {
   /** Snapshots of formats 1 to 4 lack it. */
   private static final String LEASE_FILE = "lease";
 
+  /** Snapshots of formats 1 to 4 lack it. */
+  private static final String RANGE_FILE = "key-ranges";
+
   private static final String GENERATION_PREFIX = "generation-";
 
   private final CertifierState.Image image;
   private final LargeTransactions.Image largeImage;
   private final LeaseTable.Image leaseImage;
   private final CertifierState.History history;
+  private final CertifierState.Ranges ranges;
   private final List<Supplier<Generation.Image>> generations;
 
   StateSnapshot(
@@ -34,11 +38,13 @@ public final class StateSnapshot {
       LargeTransactions.Image largeImage,
       LeaseTable.Image leaseImage,
       CertifierState.History history,
+      CertifierState.Ranges ranges,
       List<Supplier<Generation.Image>> generations) {
     this.image = image;
     this.largeImage = largeImage;
     this.leaseImage = leaseImage;
     this.history = history;
+    this.ranges = ranges;
     this.generations = generations;
   }
 
@@ -49,6 +55,7 @@ public final class StateSnapshot {
         directory.resolve(LARGE_FILE), LargeTransactions.Image.class, largeImage);
     RecordFiles.writeRecord(directory.resolve(LEASE_FILE), LeaseTable.Image.class, leaseImage);
     RecordFiles.writeRecord(directory.resolve(HISTORY_FILE), CertifierState.History.class, history);
+    RecordFiles.writeRecord(directory.resolve(RANGE_FILE), CertifierState.Ranges.class, ranges);
     for (int index = 0; index < generations.size(); index++) {
       RecordFiles.writeRecord(
           directory.resolve(GENERATION_PREFIX + index),
@@ -66,6 +73,7 @@ public final class StateSnapshot {
     Path largeFile = directory.resolve(LARGE_FILE);
     Path leaseFile = directory.resolve(LEASE_FILE);
     Path historyFile = directory.resolve(HISTORY_FILE);
+    Path rangeFile = directory.resolve(RANGE_FILE);
     CertifierState.Image image =
         RecordFiles.readRecord(directory.resolve(STATE_FILE), CertifierState.Image.class);
     return new CertifierState(
@@ -79,6 +87,9 @@ public final class StateSnapshot {
         Files.exists(historyFile)
             ? RecordFiles.readRecord(historyFile, CertifierState.History.class)
             : CertifierState.History.startAfter(image.position().version()),
+        Files.exists(rangeFile)
+            ? RecordFiles.readRecord(rangeFile, CertifierState.Ranges.class)
+            : CertifierState.Ranges.NOT_STARTED,
         generations);
   }
 }

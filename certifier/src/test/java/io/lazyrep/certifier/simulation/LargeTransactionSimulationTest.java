@@ -10,7 +10,6 @@ import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.large.ApplyReport;
 import io.lazyrep.core.large.LargeRecord;
 import io.lazyrep.core.large.LargeUpload;
-import io.lazyrep.core.large.LockCoverage;
 import io.lazyrep.core.simulation.SimulatedNetwork;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
@@ -162,11 +161,8 @@ class LargeTransactionSimulationTest {
     LargeUpload upload =
         new LargeUpload(network.getNode(nodeId), client, random.nextLong(), 16 << 20, header);
     upload
-        .begin(random.nextInt(4) == 0 ? Map.of("s.t", LockCoverage.WRITER_KEYS) : Map.of())
-        .thenCompose(
-            unchanged ->
-                upload.addKeys(
-                    unchanged.isEmpty() ? List.of(writeKeys(firstKey, endKey)) : List.of()))
+        .begin()
+        .thenCompose(begun -> upload.addKeys(List.of(writeKeys(firstKey, endKey))))
         .thenCompose(
             added -> upload.addChunk(new byte[random.nextInt(10) == 0 ? 200_000 : 100], false))
         .thenCompose(added -> upload.addChunk(new byte[10], true))

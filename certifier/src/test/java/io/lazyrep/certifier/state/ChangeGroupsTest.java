@@ -20,9 +20,10 @@ class ChangeGroupsTest {
   private static final class History {
     private final ConflictWindow window =
         new ConflictWindow(new ConflictWindow.Image(1000, 4, 0), List.of());
+    private final RangeHistory ranges = new RangeHistory(RangeHistory.Image.NOT_STARTED, window);
     private final List<Long> values = new ArrayList<>();
     private ConflictDetector detector =
-        new ConflictDetector(new ConflictDetector.Image(0, 0, Map.of()), window);
+        new ConflictDetector(new ConflictDetector.Image(0, 0, Map.of()), window, ranges);
 
     int getVersion() {
       return values.size();
@@ -55,7 +56,7 @@ class ChangeGroupsTest {
       }
       values.add(value);
       detector.recordCommit(writeset, getVersion());
-      detector = new ConflictDetector(detector.exportImage(), window);
+      detector = new ConflictDetector(detector.exportImage(), window, ranges);
       return true;
     }
   }

@@ -16,10 +16,13 @@ import org.junit.jupiter.api.Test;
 
 /** Every writeset of these tests has the snapshot version 0. */
 class ConfinedChangeTest {
+  private final ConflictWindow window =
+      new ConflictWindow(new ConflictWindow.Image(1000, 4, 0), List.of());
   private final ConflictDetector detector =
       new ConflictDetector(
           new ConflictDetector.Image(0, 0, Map.of()),
-          new ConflictWindow(new ConflictWindow.Image(1000, 4, 0), List.of()));
+          window,
+          new RangeHistory(RangeHistory.Image.NOT_STARTED, window));
   private long version;
 
   @Test

@@ -59,10 +59,10 @@ class LargeCertificationTest {
   }
 
   @Test
-  void coarseLockNeedsKeysOnlyAfterAWriteAndLetsReferencesPass() {
+  void coarseLockOfOldLogExcludesWritersAndLetsReferencesPass() {
     assertThat(findCause(0, referenceKey(1))).isNull();
     assertThat(addPart(1, Map.of("s.t", LockCoverage.WRITER_KEYS), writeKeys(2, 3)))
-        .isEqualTo(new CommandResult.PartAdded(1, List.of("s.t")));
+        .isEqualTo(new CommandResult.PartAdded(1, List.of()));
     assertThat(findCause(0, referenceKey(1))).isNull();
     assertThat(findCause(0, writeKeys(9, 10))).isEqualTo(Cause.FENCED);
     apply(new Command.DiscardParts(1));

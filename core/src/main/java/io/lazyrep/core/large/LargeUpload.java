@@ -97,27 +97,24 @@ public final class LargeUpload {
     partWrapper = wrapper;
   }
 
-  /**
-   * Takes the locks of the header and {@code coarseTables}, after any large transaction that holds
-   * them has ended. Returns those of {@code coarseTables} whose keys need no certification.
-   */
-  public CompletableFuture<List<String>> begin(Map<String, LockCoverage> coarseTables) {
-    CompletableFuture<List<String>> result = startCall();
+  /** Takes the locks of the header, after any large transaction that holds them has ended. */
+  public CompletableFuture<Void> begin() {
+    CompletableFuture<Void> result = startCall();
     // No pending schema change has checked its rows.
     List<TableAccess> accesses =
         header.tables().stream().filter(access -> !ChangeGroup.isGroupAccess(access)).toList();
-    submitFirst(createCommand(accesses, coarseTables, NO_CHANGES), result);
+    submitFirst(createCommand(accesses, NO_CHANGES), result);
     return result;
   }
 
-  private void submitFirst(Command.AddPart command, CompletableFuture<List<String>> result) {
+  private void submitFirst(Command.AddPart command, CompletableFuture<Void> result) {
     submit(
         command,
         answer -> {
           if (answer instanceof CommandResult.PartAdded added) {
             knownVersion = added.committedVersion();
             hasConcurrentCommits = knownVersion > header.snapshotVersion();
-            result.complete(added.unchangedTables());
+            result.complete(null);
           } else if (answer instanceof CommandResult.UploadRejected) {
             schedule(MAX_POLL_INTERVAL, () -> submitFirst(command, result));
           } else {
@@ -144,7 +141,7 @@ public final class LargeUpload {
                 access.stableSinceVersion(),
                 sliceKeys(access.exclusiveKeys(), start),
                 sliceKeys(access.sharedKeys(), start));
-        unsent.add(createCommand(List.of(slice), Map.of(), NO_CHANGES));
+        unsent.add(createCommand(List.of(slice), NO_CHANGES));
       }
     }
     return drainCommands();
@@ -173,7 +170,7 @@ public final class LargeUpload {
               completes,
               hasConcurrentCommits || isClusterBusy(),
               Arrays.copyOfRange(chunk, start, end));
-      unsent.add(createCommand(List.of(), Map.of(), part.encode()));
+      unsent.add(createCommand(List.of(), part.encode()));
     }
     return drainCommands();
   }
@@ -229,8 +226,7 @@ public final class LargeUpload {
     }
   }
 
-  private Command.AddPart createCommand(
-      List<TableAccess> accesses, Map<String, LockCoverage> coarseTables, byte[] changes) {
+  private Command.AddPart createCommand(List<TableAccess> accesses, byte[] changes) {
     accesses.forEach(this::recordTable);
     // The header and the commit record have the accesses that decide what it depends on.
     boolean isHeader = commandCount == 0;
@@ -244,7 +240,7 @@ public final class LargeUpload {
             accesses,
             List.of(),
             changes),
-        coarseTables);
+        Map.of());
   }
 
   /** Returns whether the table is new, or its mode is stronger than before. */

@@ -1,10 +1,13 @@
 package io.lazyrep.engine.postgres.capture;
 
+import static io.lazyrep.engine.postgres.capture.KeyHasher.hashKey;
+
 import io.lazyrep.core.Hashing;
 import io.lazyrep.core.lease.LockMarker;
 import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.scope.ScopeSet;
+import io.lazyrep.core.writeset.KeyClass;
 import io.lazyrep.core.writeset.ReadLocks;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.engine.postgres.catalog.Catalog;
@@ -46,7 +49,6 @@ import org.jspecify.annotations.Nullable;
  * MemberLocks}.
  */
 final class ConflictKeyBuilder {
-  private static final long NULL_MARKER = 0x6e756c6cL;
   private static final long MAINTENANCE_SEED = 2;
 
   /** No client can create a table in this schema. */
@@ -368,7 +370,7 @@ final class ConflictKeyBuilder {
       KeyDefinition rowKey = table.keys().rowKey();
       long hash =
           rowKey == null
-              ? Hashing.hash(table.keys().rowSeed(), oldImage)
+              ? KeyClass.SCATTERED_ROW.createKey(Hashing.hash(table.keys().rowSeed(), oldImage))
               : hashKey(rowKey, oldRecord).orElseThrow();
       boolean isShared =
           event.kind() == CaptureEvent.FOR_SHARE || event.kind() == CaptureEvent.FOR_KEY_SHARE;
@@ -426,31 +428,6 @@ final class ConflictKeyBuilder {
     return table.keys().derivation() == null
         ? RowImage.parseBinary(ByteBuffer.wrap(image))
         : derivedRecords.get(image);
-  }
-
-  /** Returns nothing if there is no row, or if the row takes no part in the constraint. */
-  static OptionalLong hashKey(KeyDefinition key, @Nullable RowImage record) {
-    if (record == null
-        || (key.predicateField() >= 0
-            && record.getBytes()[record.getOffset(key.predicateField())] == 0)) {
-      return OptionalLong.empty();
-    }
-    long hash = key.seed();
-    for (int position = 0; position < key.fields().length; position++) {
-      int field = key.fields()[position];
-      int length = record.getLength(field);
-      if (length >= 0) {
-        hash =
-            key.encodings()
-                .get(position)
-                .hashValue(hash, record.getBytes(), record.getOffset(field), length);
-      } else if (key.areNullsDistinct()) {
-        return OptionalLong.empty();
-      } else {
-        hash = Hashing.combine(hash, NULL_MARKER);
-      }
-    }
-    return OptionalLong.of(hash);
   }
 
   private Table getTable(long oid) {

@@ -166,7 +166,7 @@ final class GroupMember {
         done -> {
           LongOpenHashSet keys = new LongOpenHashSet();
           for (RowImage record : records.values()) {
-            ConflictKeyBuilder.hashKey(key, record).ifPresent(keys::add);
+            KeyHasher.hashKey(key, record).ifPresent(keys::add);
           }
           return keys;
         });

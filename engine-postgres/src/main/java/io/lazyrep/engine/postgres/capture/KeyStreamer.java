@@ -1,14 +1,11 @@
 package io.lazyrep.engine.postgres.capture;
 
-import io.lazyrep.core.large.LockCoverage;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.changes.Step;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,9 +19,6 @@ import java.util.stream.Collectors;
  * It blocks.
  */
 final class KeyStreamer {
-  /** A table with more changed rows is locked as a whole. */
-  private static final long MAX_KEYED_ROWS = 1_000_000;
-
   private final CaptureContext context;
   private final Catalog catalog;
   private final RowLayout layout;
@@ -50,61 +44,10 @@ final class KeyStreamer {
             .collect(Collectors.toCollection(HashSet::new));
   }
 
-  /** Returns the tables that are locked as a whole, by root name. */
-  Map<String, LockCoverage> findCoarseTables() {
-    Map<String, List<RowBlock>> blocksByRoot = new LinkedHashMap<>();
-    layout
-        .streamBlocks()
-        .forEach(
-            block -> {
-              Table table = catalog.findTable(block.oid());
-              if (table != null && hasOwnKeys(table, block)) {
-                blocksByRoot
-                    .computeIfAbsent(table.rootName(), name -> new ArrayList<>())
-                    .add(block);
-              }
-            });
-    Map<String, LockCoverage> coarseTables = new LinkedHashMap<>();
-    blocksByRoot.forEach(
-        (rootName, blocks) -> {
-          if (blocks.stream().mapToLong(RowBlock::eventCount).sum() > MAX_KEYED_ROWS) {
-            coarseTables.put(
-                rootName,
-                blocks.stream().anyMatch(this::removesKeys)
-                    ? LockCoverage.ALL_KEYS
-                    : LockCoverage.WRITER_KEYS);
-          }
-        });
-    return coarseTables;
-  }
-
   private boolean hasOwnKeys(Table table, RowBlock block) {
     return !exclusiveTables.contains(table.rootName())
         && !exclusiveTables.contains(catalog.findMemberName(table.oid()))
         && (block.hasOldImages() || !table.keys().constraintKeys().isEmpty());
-  }
-
-  /** Whether the block can conflict with a new reference to its table. */
-  private boolean removesKeys(RowBlock block) {
-    if (!block.mayRemoveKeys()) {
-      return false;
-    }
-    Table table = Objects.requireNonNull(catalog.findTable(block.oid()));
-    for (CaptureEvent event : block.readEvents()) {
-      byte[] oldImage = event.first();
-      byte[] newImage = event.second();
-      boolean isRemoval =
-          event.isRowLock()
-              ? event.kind() == CaptureEvent.FOR_UPDATE
-              : oldImage != null
-                  && (newImage == null
-                      || !StepBuilder.selectFixedFields(table, oldImage)
-                          .equals(StepBuilder.selectFixedFields(table, newImage)));
-      if (isRemoval) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Whether {@link #streamKeys} runs queries, which an early apply could lock out. */
@@ -126,8 +69,7 @@ final class KeyStreamer {
             || block.maxEventBytes() > RowSizeVerifier.MAX_UNVERIFIED_BYTES);
   }
 
-  /** Passes on every key, except those of {@code unchangedTables}. */
-  void streamKeys(Set<String> unchangedTables, Consumer<List<TableAccess>> output) {
+  void streamKeys(Consumer<List<TableAccess>> output) {
     for (RowBlock block : layout.streamBlocks().toList()) {
       Table table = catalog.findTable(block.oid());
       // The header has locked the tables whose definition may differ from the catalog.
@@ -135,7 +77,7 @@ final class KeyStreamer {
         continue;
       }
       boolean needsKeys =
-          (hasOwnKeys(table, block) && !unchangedTables.contains(table.rootName()))
+          hasOwnKeys(table, block)
               || !table.keys().referenceKeys().isEmpty()
               || table.keys().derivation() != null;
       boolean needsVerification = needsVerification(table, block);
@@ -144,12 +86,7 @@ final class KeyStreamer {
         verifyRows(table, events);
       }
       if (needsKeys) {
-        output.accept(
-            computeKeys(events).stream()
-                .map(
-                    access ->
-                        unchangedTables.contains(access.table()) ? access.withoutKeys() : access)
-                .toList());
+        output.accept(computeKeys(events));
       }
     }
   }

@@ -4,7 +4,6 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.large.LargeUpload;
-import io.lazyrep.core.large.LockCoverage;
 import io.lazyrep.core.memory.MemoryBudget;
 import io.lazyrep.core.memory.Reservation;
 import io.lazyrep.core.runtime.Futures;
@@ -20,7 +19,6 @@ import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -135,18 +133,15 @@ final class LargeSubmission {
             events ->
                 source.createKeyBuilder(
                     catalog, Stream.concat(lockEvents.stream(), events.stream()).toList()));
-    Map<String, LockCoverage> coarseTables = keys.findCoarseTables();
     LargeUpload started = context.awaitOnLoop(() -> createUpload(headerFinisher.apply(header)));
-    Set<String> unchangedTables =
-        Set.copyOf(context.awaitOnLoop(() -> started.begin(coarseTables)));
+    context.awaitOnLoop(started::begin);
     // The locks keep conflicting writers away from the early apply. An idle cluster has none, so
     // there the keys are certified while the replicas work.
     boolean areKeysFirst = started.hasConcurrentCommits() || keys.needsQueries();
     if (!areKeysFirst) {
       logSteps(catalog, layout, started);
     }
-    keys.streamKeys(
-        unchangedTables, accesses -> context.awaitOnLoop(() -> started.addKeys(accesses)));
+    keys.streamKeys(accesses -> context.awaitOnLoop(() -> started.addKeys(accesses)));
     if (areKeysFirst) {
       logSteps(catalog, layout, started);
     }

@@ -13,7 +13,6 @@ import java.util.function.Supplier;
  *
  * @param reader may block
  * @param hasOldImages whether an event deletes, updates or locks a row
- * @param mayRemoveKeys whether an event may take a unique value away from a reference
  */
 record RowBlock(
     long oid,
@@ -24,7 +23,6 @@ record RowBlock(
     long maxEventBytes,
     boolean hasOldImages,
     boolean hasNewImages,
-    boolean mayRemoveKeys,
     Supplier<List<CaptureEvent>> reader) {
   private record Group(long oid, boolean isLock) {}
 
@@ -47,14 +45,12 @@ record RowBlock(
     long maxEventBytes = 0;
     boolean hasOldImages = false;
     boolean hasNewImages = false;
-    boolean mayRemoveKeys = false;
     for (CaptureEvent event : events) {
       minCommandId = Math.min(minCommandId, event.commandId());
       maxCommandId = Math.max(maxCommandId, event.commandId());
       maxEventBytes = Math.max(maxEventBytes, event.countImageBytes());
       hasOldImages |= event.first() != null;
       hasNewImages |= event.second() != null;
-      mayRemoveKeys |= event.first() != null && event.kind() != CaptureEvent.RETURNED_UPDATE;
     }
     CaptureEvent first = events.get(0);
     return new RowBlock(
@@ -66,7 +62,6 @@ record RowBlock(
         maxEventBytes,
         hasOldImages,
         hasNewImages,
-        mayRemoveKeys,
         reader);
   }
 
@@ -106,7 +101,6 @@ record RowBlock(
         maxEventBytes,
         hasOldImages,
         hasNewImages,
-        mayRemoveKeys,
         newReader);
   }
 }

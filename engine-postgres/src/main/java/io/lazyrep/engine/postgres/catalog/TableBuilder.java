@@ -197,7 +197,7 @@ final class TableBuilder {
       if (columns.equals(identityIndex)) {
         rowKey =
             new KeyDefinition(
-                rootName, rowSeed, -1, key.fields(), key.encodings(), true, key.isLossy());
+                rootName, rowSeed, -1, key.fields(), key.encodings(), true, key.isLossy(), true);
       }
     }
     // A foreign key to a partitioned table has one catalog row for each partition.
@@ -307,7 +307,8 @@ final class TableBuilder {
         fields,
         encodings,
         areNullsDistinct,
-        isLossy);
+        isLossy,
+        false);
   }
 
   private int addDerivedField(String sql) {

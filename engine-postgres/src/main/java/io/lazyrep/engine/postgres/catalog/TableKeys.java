@@ -39,6 +39,7 @@ public record TableKeys(
    * @param rootName the table that the key belongs to
    * @param predicateField a boolean that says whether a partial index has the row, or -1
    * @param isLossy whether different values can have the same key
+   * @param isRowKey whether it stands for the row, and not for its unique value
    */
   public record KeyDefinition(
       String rootName,
@@ -47,5 +48,6 @@ public record TableKeys(
       int[] fields,
       List<KeyEncoding> encodings,
       boolean areNullsDistinct,
-      boolean isLossy) {}
+      boolean isLossy,
+      boolean isRowKey) {}
 }
