@@ -178,7 +178,7 @@ class KeyRangeCertificationTest {
   }
 
   private static TableAccess createAccess(Random random, int keyCount) {
-    KeyClass keyClass = KeyClass.values()[random.nextInt(KeyClass.values().length)];
+    KeyClass keyClass = List.of(KeyClass.values()).get(random.nextInt(KeyClass.values().length));
     long firstKey = random.nextInt(40_000);
     long[] keys =
         LongStream.range(0, keyCount).map(key -> keyClass.createKey(firstKey + 2 * key)).toArray();
