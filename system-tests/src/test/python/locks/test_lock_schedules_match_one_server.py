@@ -29,6 +29,9 @@ SCHEMA = """
       PERFORM lock_seat();
       INSERT INTO sales SELECT 'B' WHERE NOT EXISTS (TABLE sales);
     END$$;
+    CREATE TABLE bookings (id int);
+    CREATE FUNCTION lock_booked_seat() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM lock_seat(); RETURN NEW; END';
+    CREATE TRIGGER lock_booked_seat BEFORE INSERT ON bookings FOR EACH ROW EXECUTE FUNCTION lock_booked_seat();
     CREATE PROCEDURE delete_holds() LANGUAGE plpgsql AS 'BEGIN LOCK TABLE holds; DELETE FROM holds; END'"""
 WRITE_SEAT = "UPDATE seats SET holder = 'A' WHERE id = 1"
 READ_HOLDS = "SELECT seat FROM holds WHERE seat = 1"
@@ -45,15 +48,22 @@ INDIRECT_LOCKS = {
     "block": ["DO 'BEGIN PERFORM FROM seats WHERE id = 1 FOR UPDATE; END'"],
     "dynamic_sql": ["DO $$BEGIN EXECUTE 'TABLE seats FOR UPDATE'; END$$"],
     "table_lock_in_procedure": ["CALL lock_seats()"],
+    "trigger": ["INSERT INTO bookings VALUES (1)"],
 }
 # No replica knows their code.
 PRIVATE_LOCKS = {
     "new_function": ["CREATE FUNCTION take_seat() RETURNS int LANGUAGE sql AS 'TABLE inner_view'", "SELECT take_seat()"],
     "new_view": ["CREATE VIEW new_view AS SELECT id FROM seats FOR UPDATE NOWAIT", "TABLE new_view"],
+    "new_table_lock": ["CREATE PROCEDURE close_seats() LANGUAGE plpgsql AS 'BEGIN LOCK seats IN EXCLUSIVE MODE; END'",
+                       "CALL close_seats()"],
+    "new_trigger": ["CREATE TRIGGER lock_archived_seat BEFORE INSERT ON archive FOR EACH ROW EXECUTE FUNCTION lock_booked_seat()",
+                    "INSERT INTO archive VALUES (1)"],
 }
 PINNED_LOCKS = {
     "temporary_function": ["CREATE FUNCTION pg_temp.take_seat() RETURNS int LANGUAGE sql AS 'SELECT id FROM seats FOR SHARE'",
                            "SELECT pg_temp.take_seat()"],
+    "temporary_table_lock": ["CREATE PROCEDURE pg_temp.close_seats() LANGUAGE plpgsql AS 'BEGIN LOCK seats; END'",
+                             "CALL pg_temp.close_seats()"],
     "temporary_table": ["CREATE TEMP TABLE scratch (id int)", "SELECT call_lock_seat()"],
 }
 # Each copies the holds, waits for seat 1, and then empties the holds.

@@ -132,9 +132,9 @@ final class BatchPlanner {
       return new BatchPlan(TableSet.NONE, TableSet.NONE, tables, false, false, false, false);
     }
     TableSet leased = TableSet.NONE;
-    if (transaction.isReadCommitted()) {
+    if (transaction.isReadCommitted() || (transaction.hasRowLocks() && facts.locksRows())) {
       leased = tables;
-    } else if (transaction.hasRowLocks() && (facts.locksRows() || transaction.isContended())) {
+    } else if (transaction.hasRowLocks() && transaction.isContended()) {
       leased = tables.filter(table -> !transaction.busyTables().contains(table));
     }
     return new BatchPlan(leased, tables, tables, !leased.isEmpty(), false, false, false);
@@ -157,12 +157,11 @@ final class BatchPlanner {
           transaction.earlier().leasedTables().isAll() ? TableSet.ALL : facts.footprint();
       return new BatchPlan(tables, tables, tables, true, true, false, false);
     }
-    boolean leasesAll =
-        transaction.hasRowLocks() && facts.locksRows() && transaction.busyTables().isEmpty();
+    boolean takesLocks = transaction.hasRowLocks() && facts.locksRows();
     // A DO block can contain DDL.
-    boolean needsHome = leasesAll || !statement.tableLocks().tables().isEmpty();
+    boolean needsHome = takesLocks || !statement.tableLocks().tables().isEmpty();
     return new BatchPlan(
-        leasesAll ? TableSet.ALL : TableSet.NONE,
+        takesLocks ? facts.footprint() : TableSet.NONE,
         TableSet.ALL,
         TableSet.ALL,
         needsHome,

@@ -1,5 +1,6 @@
 package io.lazyrep.dispatcher.plan;
 
+import io.lazyrep.sql.StatementKind;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.lease.TableSet;
@@ -30,6 +31,9 @@ final class IndirectLocks {
 
   private boolean hasAnalyzedLock;
   private boolean hasProbedLock;
+
+  /** Whether a statement without a prediction can have changed the transaction's schema. */
+  private boolean mayHaveOwnSchema;
 
   IndirectLocks(SessionContext session, Transaction transaction) {
     this.session = session;
@@ -120,8 +124,8 @@ final class IndirectLocks {
   /** Returns false if a probe has no analysis yet. */
   private boolean probeLocks(Batch batch) {
     // At READ COMMITTED, whatever can run private code leases all tables.
-    boolean needsFootprints = transaction.isReadCommitted(session);
-    if (needsFootprints && session.getPinnedReplica() != null) {
+    boolean isReadCommitted = transaction.isReadCommitted(session);
+    if (isReadCommitted && session.getPinnedReplica() != null) {
       return true;
     }
     SessionAnalyses analyses = session.getAnalyses();
@@ -131,31 +135,33 @@ final class IndirectLocks {
     for (int index = 0; index < statements.size(); index++) {
       ParsedStatement statement = statements.get(index);
       session.getPrivateCode().addDefinition(statement);
-      if (!mayLockRows(statement)
-          || (statement.locksRows() && (index < resolvedCount || !needsFootprints))
-          || (index < resolvedCount && mayWriteRows(statement))) {
+      mayHaveOwnSchema |= statement.kind() == StatementKind.DDL;
+      if (!mayLockRows(statement) || (index < resolvedCount && mayWriteRows(statement))) {
         continue;
       }
       List<ParsedStatement> earlierStatements = statements.subList(0, index);
       probes = probes == null ? new IdentityHashMap<>() : probes;
       Optional<Statement> probe =
           probes.computeIfAbsent(
-              statement, key -> createProbe(key, earlierStatements, needsFootprints));
+              statement, key -> createProbe(key, earlierStatements, isReadCommitted));
       Analysis analysis =
           probe.isEmpty() ? Analysis.UNKNOWN_LOCKING : analyses.findProbeAnalysis(probe.get());
       isKnown &= analysis != null;
       hasProbedLock |= analysis != null && analysis.locksRows();
-      if (needsFootprints
-          && analysis != null
-          && analysis.tables() != null
-          && !LockProbe.isBlock(statement)) {
-        footprints.put(statement, TableSet.copyOf(analysis.tables()));
+      if (analysis == null) {
+        continue;
+      }
+      List<String> tables = LockProbe.isBlock(statement) ? null : analysis.tables();
+      mayHaveOwnSchema |= tables == null;
+      if (tables != null
+          && (isReadCommitted || (!mayHaveOwnSchema && session.getPinnedReplica() == null))) {
+        footprints.put(statement, TableSet.copyOf(tables));
       }
     }
     return isKnown;
   }
 
-  /** Returns nothing if the code that no replica has indexed has a locking clause. */
+  /** Returns nothing if the code that no replica has indexed has a locking clause or LOCK. */
   private Optional<Statement> createProbe(
       ParsedStatement statement,
       List<ParsedStatement> earlierStatements,
@@ -163,7 +169,7 @@ final class IndirectLocks {
     String code =
         LockProbe.findPreparedText(statement, earlierStatements, session.getState())
             + (omitsPrivateCode ? "" : session.getPrivateCode().findCode(statement));
-    return RowLocking.scanText(code) == RowLocking.NONE
+    return RowLocking.scanText(code) == RowLocking.NONE && !LockProbe.hasTableLock(code)
         ? Optional.of(LockProbe.createProbe(statement, code))
         : Optional.empty();
   }

@@ -78,6 +78,11 @@ public final class LockProbe {
         .anyMatch(token -> token.isWord("do"));
   }
 
+  /** Whether the body of a routine in {@code code} can have a {@code LOCK} statement. */
+  public static boolean hasTableLock(String code) {
+    return streamTokens(code).anyMatch(token -> token.isWord("lock"));
+  }
+
   /** Reads {@code text} in constant memory. */
   static Stream<Token> streamTokens(String text) {
     return Stream.generate(new SqlLexer(text)::readToken).takeWhile(Objects::nonNull);

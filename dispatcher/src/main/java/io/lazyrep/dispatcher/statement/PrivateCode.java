@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 
 /**
  * The code of one session that no replica has indexed for a {@link LockProbe}: its uncommitted or
- * temporary routines and views, and the dynamic SQL of its {@code DO} blocks. Code that it misses
+ * temporary routines, views, triggers, rules and policies, and the dynamic SQL of its {@code DO} blocks. Code that it misses
  * leases no table at snapshot isolation, and its locks are only certified.
  */
 public final class PrivateCode {
@@ -24,10 +24,13 @@ public final class PrivateCode {
 
   private static final int MAX_HEADER_TOKENS = 12;
 
+  /** Starts the key of a definition that a statement can run without naming it. */
+  private static final String IMPLICIT_PREFIX = "\0";
+
   private final Map<String, String> codeByName = new LinkedHashMap<>(0);
   private int charCount;
 
-  /** Records {@code statement} if it defines a routine or a view. Idempotent. */
+  /** Records {@code statement} if it defines such code. Idempotent. */
   public void addDefinition(ParsedStatement statement) {
     String text = statement.statement().text();
     if (statement.kind() != StatementKind.DDL || text.length() > MAX_CHAR_COUNT) {
@@ -38,9 +41,10 @@ public final class PrivateCode {
       return;
     }
     cursor.accept("or", "replace");
-    cursor.acceptAny("temp", "temporary");
+    cursor.acceptAny("temp", "temporary", "constraint");
+    boolean isImplicit = cursor.acceptAny("trigger", "rule", "policy");
     List<String> name =
-        cursor.acceptAny("function", "procedure", "view")
+        isImplicit || cursor.acceptAny("function", "procedure", "view")
             ? cursor.acceptQualifiedName()
             : List.of();
     if (name.isEmpty()) {
@@ -48,7 +52,8 @@ public final class PrivateCode {
     }
     String body = joinStrings(text);
     String code = text + ";" + body + ";" + findDynamicSql(body);
-    String previous = codeByName.put(name.get(name.size() - 1), code);
+    String key = isImplicit ? IMPLICIT_PREFIX + text : name.get(name.size() - 1);
+    String previous = codeByName.put(key, code);
     charCount += code.length() - (previous == null ? 0 : previous.length());
     Iterator<String> oldest = codeByName.values().iterator();
     while (charCount > MAX_CHAR_COUNT) {
@@ -70,6 +75,12 @@ public final class PrivateCode {
     if (codeByName.isEmpty()) {
       return code.toString();
     }
+    codeByName.forEach(
+        (key, definition) -> {
+          if (key.startsWith(IMPLICIT_PREFIX)) {
+            code.append(';').append(definition);
+          }
+        });
     Set<String> visitedNames = new HashSet<>();
     Deque<String> pendingTexts = new ArrayDeque<>(List.of(text, body, code.toString()));
     while (!pendingTexts.isEmpty()) {

@@ -359,12 +359,13 @@ class LeaseTest {
   }
 
   @Test
-  void leasesNoBusyTableForARowLockAtSnapshotIsolation() {
+  void leasesABusyTableBrieflyForARowLockAtSnapshotIsolation() {
     makeSeatsBusy();
 
     assertThat(client.query("BEGIN; " + LOCK_SEAT)).endsWith("Z:T");
 
-    assertThat(certifier.lease).isEqualTo(Lease.NONE);
+    assertThat(certifier.lease.briefTables()).isEqualTo(SEATS);
+    assertThat(cluster.getLastReplica(client)).isSameAs(getHome());
   }
 
   @Test

@@ -62,12 +62,15 @@ public final class CodeIndex {
    * What the code that a statement can reach does with locks.
    *
    * @param mayLockRows whether it or the code that it names can write or lock a row
+   * @param mayFireLockingCode whether it can write, and any trigger or other implicit code in the
+   *     schema has a locking clause or {@code LOCK TABLE}
    */
   public record LockUse(
       boolean catchesLockTimeout,
       boolean namesLockTimeout,
       boolean locksTable,
-      boolean mayLockRows) {}
+      boolean mayLockRows,
+      boolean mayFireLockingCode) {}
 
   /**
    * Returns a name and a text that it stands for. The empty name stands for the routines that a
@@ -261,7 +264,7 @@ public final class CodeIndex {
             || (search.traits.contains(CodeWords.Trait.COMPARES_ADDRESS)
                 && !search.traits.contains(CodeWords.Trait.SELECTS_ADDRESS));
     boolean mayWrite = search.traits.contains(CodeWords.Trait.HAS_DML) || search.hasDynamicSql();
-    // A trigger's other locks are certified with the write that fires it.
+    // FootprintIndex decides which statements reach a trigger's other locks.
     boolean takesLocks =
         search.traits.contains(CodeWords.Trait.TAKES_LOCKS)
             || (mayWrite && implicitCode.traits.contains(CodeWords.Trait.OBSERVES_LOCKS));
@@ -297,7 +300,8 @@ public final class CodeIndex {
             search.traits.contains(CodeWords.Trait.CATCHES_LOCK_TIMEOUT),
             search.traits.contains(CodeWords.Trait.NAMES_LOCK_TIMEOUT),
             search.traits.contains(CodeWords.Trait.LOCKS_TABLE),
-            mayLockRows));
+            mayLockRows,
+            mayWrite && implicitCode.traits.contains(CodeWords.Trait.TAKES_LOCKS)));
   }
 
   private static String readText(Row row, int index) {

@@ -113,21 +113,31 @@ public final class FootprintIndex {
       UNION ALL SELECT name, needs_write, 'EXECUTE' FROM named_owners, query_functions WHERE tree ~ pattern
       UNION ALL SELECT coalesce(name, ''), coalesce(needs_write, false),
           CASE WHEN tree ~ ':commandType [2-5] ' THEN 'UPDATE ' ELSE 'TABLE ' END || quote_ident(target)
+            || CASE WHEN strpos(tree, ':hasForUpdate true ') > 0 THEN ' FOR SHARE' ELSE '' END
         FROM links LEFT JOIN named_owners USING (class_id, object_id)
         WHERE class_id <> 'pg_trigger'::regclass OR NOT $1::bool
       """
           .formatted(QUERY_FUNCTIONS.pattern(), SafeFunctions.IS_IN_KNOWN_LIBRARY);
 
+  /**
+   * What a statement can reach.
+   *
+   * @param tables their root names
+   * @param takesLocks whether its code, including that of triggers, has a locking clause
+   */
+  public record Prediction(List<String> tables, boolean takesLocks) {}
+
   /** A use of every object with {@code name}, which has one char for each UTF-8 byte. */
   private record Use(String name, boolean isWrite) {}
 
   /** The names in one text, and whether it can write them. */
-  private record Code(Set<String> names, boolean hasDml, boolean isPredictable) {
+  private record Code(Set<String> names, boolean hasDml, boolean takesLocks, boolean isPredictable) {
     static Code parse(String text, boolean canHaveCommands) {
       CodeWords words = CodeWords.of(text);
       return new Code(
           words.getNames(),
           words.getTraits().contains(CodeWords.Trait.HAS_DML),
+          words.getTraits().contains(CodeWords.Trait.TAKES_LOCKS),
           !words.getTraits().contains(CodeWords.Trait.HAS_DYNAMIC_SQL)
               && !words.getTraits().contains(CodeWords.Trait.HAS_UNINDEXED_CODE)
               && !words.getNames().contains("execute")
@@ -182,8 +192,8 @@ public final class FootprintIndex {
         .thenApply(result -> new FootprintIndex(catalog, result.rows()));
   }
 
-  /** Returns the root names of the tables of {@code statement}, or null if it can use any. */
-  public @Nullable List<String> predictTables(String statement) {
+  /** Returns null if {@code statement} can use any table. */
+  public @Nullable Prediction predictFootprint(String statement) {
     Code code = Code.parse(statement, false);
     // The client's encoding need not be UTF-8.
     if (code.names().size() > MAX_NAME_COUNT
@@ -192,7 +202,7 @@ public final class FootprintIndex {
     }
     Search search = new Search();
     search.addUse(new Use(ANY_STATEMENT, false));
-    return search.addCode(code, false) && search.run() ? List.copyOf(search.tables) : null;
+    return search.addCode(code, false) && search.run() ? new Prediction(List.copyOf(search.tables), search.takesLocks) : null;
   }
 
   private static boolean isAscii(String name) {
@@ -213,6 +223,7 @@ public final class FootprintIndex {
 
   private final class Search {
     final Set<String> tables = new TreeSet<>();
+    boolean takesLocks;
     private final Set<Use> uses = new HashSet<>();
     private final Set<TableUse> tableUses = new HashSet<>();
     private final Deque<Use> pendingUses = new ArrayDeque<>();
@@ -222,6 +233,7 @@ public final class FootprintIndex {
      */
     boolean addCode(Code code, boolean isWritten) {
       code.names().forEach(name -> addUse(new Use(name, isWritten || code.hasDml())));
+      takesLocks |= code.takesLocks();
       return code.isPredictable();
     }
 

@@ -114,9 +114,17 @@ public final class StatementAnalyzer {
             schema != startSchema
                 ? analyzeNames(profile, catalogConnection)
                 : CompletableFuture.completedFuture(
-                    Analysis.ofNames(
-                        isCall(profile) ? index.predictTables(text) : null,
-                        startSchema.join().code().findReach(profile, text).takesLocks())));
+                    combineReach(
+                        isCall(profile) ? index.predictFootprint(text) : null,
+                        startSchema.join().code().findReach(profile, text))));
+  }
+
+  private static Analysis combineReach(
+      FootprintIndex.@Nullable Prediction prediction, CodeIndex.Reach reach) {
+    boolean firesLockingCode =
+        reach.lockUse().mayFireLockingCode() && (prediction == null || prediction.takesLocks());
+    return Analysis.ofNames(
+        prediction == null ? null : prediction.tables(), reach.takesLocks() || firesLockingCode);
   }
 
   private static boolean isCall(StatementProfile profile) {
