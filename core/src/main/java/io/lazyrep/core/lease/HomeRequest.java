@@ -5,6 +5,7 @@ package io.lazyrep.core.lease;
  *
  * @param leasedTables what the home must hold before the request, and until its transaction ends
  * @param accessedTables every table that it can read, write or lock
+ * @param dependencies the rows for whose pending commits it waits
  * @param isMultiSnapshot whether it can take a snapshot after a lock wait, as a routine, a trigger
  *     or a second statement at READ COMMITTED does
  * @param isBrief whether writers at snapshot isolation wait for the end of its lease
@@ -18,6 +19,7 @@ public record HomeRequest(
     long epoch,
     TableSet leasedTables,
     TableSet accessedTables,
+    RowDependencies dependencies,
     boolean isMultiSnapshot,
     boolean isBrief,
     boolean hasBusyTable,

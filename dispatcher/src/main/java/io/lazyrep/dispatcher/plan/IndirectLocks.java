@@ -1,6 +1,5 @@
 package io.lazyrep.dispatcher.plan;
 
-import io.lazyrep.sql.StatementKind;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.lease.TableSet;
@@ -13,6 +12,7 @@ import io.lazyrep.dispatcher.statement.RowLocking;
 import io.lazyrep.dispatcher.transaction.HomePlacement;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
+import io.lazyrep.sql.StatementKind;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;

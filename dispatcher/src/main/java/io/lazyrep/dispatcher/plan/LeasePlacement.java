@@ -5,6 +5,7 @@ import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.lease.HomeRequest;
+import io.lazyrep.core.lease.RowDependencies;
 import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.InjectedFault;
@@ -53,6 +54,7 @@ public final class LeasePlacement implements HomePlacement {
   private final HomePrediction prediction;
   private final IndirectLocks indirectLocks;
   private final HeldLocks locks;
+  private final GateDependencies dependencies = new GateDependencies();
   private Need need = Need.NONE;
   private boolean hasDroppedPrecaution;
 
@@ -84,6 +86,9 @@ public final class LeasePlacement implements HomePlacement {
 
   private boolean isHandoverDue;
 
+  /** Whether a barrier has followed the arrival of the current batch. */
+  private boolean hasBarrier;
+
   public LeasePlacement(ClusterAccess cluster, SessionContext session, Transaction transaction) {
     this.cluster = cluster;
     leases = cluster.leases();
@@ -97,6 +102,7 @@ public final class LeasePlacement implements HomePlacement {
   @Override
   public Requirement plan(Batch batch, boolean finish, Options options) {
     locks.checkNotLost();
+    hasBarrier = options.hasBarrier();
     if (locks.isCompletingMove()) {
       // It polls as for an analysis, and for about one round trip.
       return Requirement.ANALYSIS;
@@ -131,7 +137,7 @@ public final class LeasePlacement implements HomePlacement {
     }
     need = batchNeed.compareTo(need) > 0 ? batchNeed : need;
     if (!needsHome()) {
-      if (finish && !options.hasBarrier() && locks.mayHaveMissedGrant()) {
+      if (finish && !hasBarrier && locks.mayHaveMissedGrant()) {
         return Requirement.BARRIER;
       } else if (!finish && !transaction.isReadOnly(session)) {
         prediction.addBatch(batch, transaction.history.isBeforeSnapshot());
@@ -147,7 +153,7 @@ public final class LeasePlacement implements HomePlacement {
     if (transaction.leaveOptimisticLevel(session)) {
       current = planBatch(batch, finish);
     }
-    return checkHome(options.hasBarrier());
+    return checkHome();
   }
 
   @Override
@@ -252,11 +258,22 @@ public final class LeasePlacement implements HomePlacement {
         leases.getLease().epoch(),
         leased,
         request.accessedTables(),
+        isReplay ? RowDependencies.ofTables(whole.accessedTables()) : getDependencies(),
         request.isMultiSnapshot() || (isReplay && transaction.runsAtReadCommitted()),
         hasBusyTable || (excludesWriters && !leased.isAll()),
         hasBusyTable,
         leased.isAll() || transaction.runsAtReadCommitted() ? 0 : writerTimeoutNanos,
         usesAnalyses ? analysisVersion : HomeRequest.ANY_VERSION);
+  }
+
+  /** The required version of a barrier already has every commit that a client can have seen. */
+  private RowDependencies getDependencies() {
+    boolean hasRequiredVersion =
+        hasBarrier
+            && transaction.runsAtReadCommitted()
+            && (!transaction.hasStarted() || current.needsBarrier());
+    return RowDependencies.ofTables(added.accessedTables())
+        .union(hasRequiredVersion ? RowDependencies.NONE : dependencies.getBatchRows());
   }
 
   @Override
@@ -377,6 +394,7 @@ public final class LeasePlacement implements HomePlacement {
     current = BatchPlan.EMPTY;
     added = BatchPlan.EMPTY;
     indirectLocks.forgetBatch();
+    dependencies.recordBatchEnd();
     if (finish) {
       release();
     } else {
@@ -413,7 +431,8 @@ public final class LeasePlacement implements HomePlacement {
                   || (!isResolved && indirectLocks.locksUnknownTables()),
               indirectLocks.getFootprint(statement)));
     }
-    return BatchPlanner.planBatch(
+    BatchPlan plan =
+        BatchPlanner.planBatch(
             new BatchPlanner.BatchFacts(
                 statements, batch.hasSeveralExecutions(), finish || batch.resumesPortal(), finish),
             new BatchPlanner.TransactionFacts(
@@ -422,8 +441,9 @@ public final class LeasePlacement implements HomePlacement {
                 transaction.isReadOnly(session),
                 leases.hasRowLocks(),
                 transaction.contention.isContended() && session.canChangeReplica(),
-                leases.getBusyTables()))
-        .merge(added);
+                leases.getBusyTables()));
+    dependencies.planBatch(batch, statements, plan, finish);
+    return plan.merge(added);
   }
 
   /**
@@ -545,7 +565,7 @@ public final class LeasePlacement implements HomePlacement {
     return leases.getBriefTables().overlaps(current.lockedTables());
   }
 
-  private Requirement checkHome(boolean hasBarrier) {
+  private Requirement checkHome() {
     Attempt open = transaction.findAttempt();
     if (open == null || !open.isUnderLease() || transaction.awaitsReplay()) {
       ReplicaConnection home = leases.findVerifiedHome();

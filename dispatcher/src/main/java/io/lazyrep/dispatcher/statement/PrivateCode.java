@@ -15,8 +15,9 @@ import java.util.stream.Collectors;
 
 /**
  * The code of one session that no replica has indexed for a {@link LockProbe}: its uncommitted or
- * temporary routines, views, triggers, rules and policies, and the dynamic SQL of its {@code DO} blocks. Code that it misses
- * leases no table at snapshot isolation, and its locks are only certified.
+ * temporary routines, views, triggers, rules and policies, and the dynamic SQL of its {@code DO}
+ * blocks. Code that it misses leases no table at snapshot isolation, and its locks are only
+ * certified.
  */
 public final class PrivateCode {
   /** The oldest definitions are forgotten beyond this total length. */

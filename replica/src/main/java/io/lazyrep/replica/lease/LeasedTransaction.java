@@ -5,13 +5,12 @@ import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome.LeaseRefused;
 import io.lazyrep.core.lease.HomeRequest;
+import io.lazyrep.core.lease.RowDependencies;
 import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.core.writeset.Definitions;
-import io.lazyrep.core.writeset.TableAccess;
-import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.HomeContext;
 import java.time.Duration;
@@ -207,7 +206,7 @@ public final class LeasedTransaction implements HomeContext {
       multiSnapshotEntry.cancel();
       multiSnapshotEntry = getGate().addMultiSnapshotRequest(this, footprint);
     }
-    return getGate().awaitPendingCommits(footprint, task);
+    return getGate().awaitPendingCommits(request.dependencies(), task);
   }
 
   /** Follows the end of a request's last statement. */
@@ -225,7 +224,9 @@ public final class LeasedTransaction implements HomeContext {
     if (epoch == null || !epoch.isOpen()) {
       passage.complete(null);
     } else {
-      epoch.getGate().awaitPendingCommits(footprint, () -> passage.complete(null));
+      epoch
+          .getGate()
+          .awaitPendingCommits(RowDependencies.ofTables(footprint), () -> passage.complete(null));
     }
     return passage;
   }
@@ -271,22 +272,12 @@ public final class LeasedTransaction implements HomeContext {
       return;
     }
     changeState(State.SUBMITTING, State.PENDING);
-    registrations.add(getGate().addPendingCommit(this, listChangedTables(command.writeset())));
+    registrations.add(getGate().addPendingCommit(this, command.writeset()));
     listener.onSubmitted();
     services
         .certifier()
         .certifyAtHome(command, createOrigin(getTransaction().listLockedTables()), this::onVerdict);
     getTransaction().prepareCommit();
-  }
-
-  private static TableSet listChangedTables(Writeset writeset) {
-    return writeset.changesSchema()
-        ? TableSet.ALL
-        : TableSet.copyOf(
-            writeset.tables().stream()
-                .filter(access -> access.mode() != TableAccess.Mode.REFERENCE)
-                .map(TableAccess::table)
-                .toList());
   }
 
   private void onVerdict(Verdict verdict) {

@@ -1,8 +1,11 @@
 package io.lazyrep.replica.lease;
 
+import io.lazyrep.core.lease.RowDependencies;
 import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.InjectedFault;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.writeset.Writeset;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -45,14 +48,26 @@ final class RequestGate {
     }
   }
 
-  private final Set<Entry> pendingCommits = new LinkedHashSet<>();
+  private final Map<Entry, Writeset> pendingCommits = new LinkedHashMap<>();
   private final Set<Entry> closures = new LinkedHashSet<>();
   private final Map<Entry, Long> drainStartNanos = new LinkedHashMap<>();
   private final Set<Entry> multiSnapshotRequests = new LinkedHashSet<>();
 
-  /** Registers a commit of {@code tables} from its submission until it is visible or refused. */
-  Cancellable addPendingCommit(Object owner, TableSet tables) {
-    return addEntry(pendingCommits, new Entry(owner, tables));
+  /** Registers a commit from its submission until it is visible or refused. */
+  Cancellable addPendingCommit(Object owner, Writeset writeset) {
+    Entry entry = new Entry(owner, listChangedTables(writeset));
+    pendingCommits.put(entry, writeset);
+    return createRemoval(pendingCommits.keySet(), entry);
+  }
+
+  private static TableSet listChangedTables(Writeset writeset) {
+    return writeset.changesSchema()
+        ? TableSet.ALL
+        : TableSet.copyOf(
+            writeset.tables().stream()
+                .filter(access -> access.mode() != TableAccess.Mode.REFERENCE)
+                .map(TableAccess::table)
+                .toList());
   }
 
   /** Registers a transaction whose native locks on {@code tables} end before its commit. */
@@ -109,22 +124,24 @@ final class RequestGate {
   }
 
   /**
-   * Runs {@code task} after the commits that are pending now, and that overlap {@code footprint} or
-   * an unfinished multi-snapshot request. That may be inside this call.
+   * Runs {@code task} after the commits that are pending now, and that change {@code rows} or
+   * overlap an unfinished multi-snapshot request. That may be inside this call.
    */
-  Cancellable awaitPendingCommits(TableSet footprint, Runnable task) {
+  Cancellable awaitPendingCommits(RowDependencies rows, Runnable task) {
     List<Entry> awaited = new ArrayList<>(0);
-    for (Entry commit : pendingCommits) {
-      if ((commit.tables.overlaps(footprint) && !InjectedFault.SKIP_OWN_GATE.isEnabled())
-          || isReadableAfterLockWait(commit.tables)) {
-        awaited.add(commit);
-      }
-    }
+    pendingCommits.forEach(
+        (commit, writeset) -> {
+          if ((rows.areChangedBy(writeset) && !InjectedFault.SKIP_OWN_GATE.isEnabled())
+              || isReadableAfterLockWait(commit.tables)) {
+            awaited.add(commit);
+          }
+        });
     return awaitEntries(awaited, task);
   }
 
   private boolean isReadableAfterLockWait(TableSet tables) {
-    return !InjectedFault.SKIP_MULTI_SNAPSHOT_GATE.isEnabled()
+    return !multiSnapshotRequests.isEmpty()
+        && !InjectedFault.SKIP_MULTI_SNAPSHOT_GATE.isEnabled()
         && multiSnapshotRequests.stream().anyMatch(request -> request.tables.overlaps(tables));
   }
 
