@@ -36,6 +36,16 @@ public interface EngineTransaction {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** As {@link #confirmLocks}, but any instant after it has returned its writeset suffices. */
+  default CompletableFuture<Void> confirmFinish() {
+    return confirmLocks();
+  }
+
+  /** Whether the engine has aborted it since it returned its writeset under the lease. */
+  default boolean hasLostLocks() {
+    return false;
+  }
+
   /** The agent is submitting the finished writeset, which can now appear in the stream. */
   default void prepareCommit() {}
 

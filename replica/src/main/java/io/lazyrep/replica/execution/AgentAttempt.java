@@ -413,6 +413,9 @@ final class AgentAttempt implements TransactionListener {
     } else if (lease != null && !isCopying) {
       finishedOutcome = completion.outcome() instanceof Outcome.Finished finished ? finished : null;
       lease.endRequest();
+      if (finishedOutcome != null && finishedOutcome.writeset() != null) {
+        lease.finish(finishedOutcome.writeset());
+      }
     }
     connection.sendForAttempt(
         id,

@@ -1,7 +1,6 @@
 package io.lazyrep.replica.lease;
 
 import io.lazyrep.core.certification.message.CommandResult;
-import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.InjectedFault;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -14,9 +13,10 @@ import org.slf4j.LoggerFactory;
 /**
  * One epoch of this replica as the home, with its transactions.
  *
- * <p>Writesets are submitted in serial rounds. Each round first proves that its members and all
- * pending commits still hold their locks. So no member has taken a lock that an earlier writeset
- * has lost with its backend, and overwritten a row that it has not seen.
+ * <p>A transaction that finishes proves that it still has its locks, and that so has each earlier
+ * finisher whose locks can conflict with them. Both have then held their locks at one instant. So
+ * it has not taken a lock that another writeset has lost with its backend, and overwritten a row
+ * that it has not seen.
  */
 final class HomeEpoch {
   private static final Logger LOG = LoggerFactory.getLogger(HomeEpoch.class);
@@ -27,8 +27,6 @@ final class HomeEpoch {
   private final TableGrants grants;
   private final RequestGate gate = new RequestGate();
   private final Set<LeasedTransaction> transactions = new LinkedHashSet<>();
-  private List<LeasedTransaction> nextRound = new ArrayList<>();
-  private boolean isRoundRunning;
   private boolean isOpen = true;
 
   HomeEpoch(HomeServices services, CommandResult.LeaseState initial) {
@@ -75,35 +73,17 @@ final class HomeEpoch {
     return transactions.stream().filter(LeasedTransaction::isPending).toList();
   }
 
-  void addToRound(LeasedTransaction transaction) {
-    nextRound.add(transaction);
-    startRound();
-  }
-
-  private void startRound() {
-    if (isRoundRunning || nextRound.isEmpty() || !isOpen) {
-      return;
-    }
-    isRoundRunning = true;
-    List<LeasedTransaction> members = nextRound;
-    nextRound = new ArrayList<>();
-    List<LeasedTransaction> holders = new ArrayList<>(members);
+  /** Returns a future of the verification of the earlier finishers that can have blocked it. */
+  CompletableFuture<Void> verifyPredecessors(LeasedTransaction finisher) {
+    List<CompletableFuture<Void>> verifications = new ArrayList<>(2);
     if (!InjectedFault.SKIP_LOCK_CONFIRMATION.isEnabled()) {
-      holders.addAll(listPendingCommits());
+      for (LeasedTransaction earlier : List.copyOf(transactions)) {
+        if (earlier != finisher && earlier.mayHaveBlocked(finisher)) {
+          verifications.add(earlier.verifyLocks());
+        }
+      }
     }
-    Futures.continueOn(
-        services.scheduler(),
-        CompletableFuture.allOf(
-            holders.stream().map(LeasedTransaction::verifyLocks).toArray(CompletableFuture[]::new)),
-        () -> {
-          members.forEach(LeasedTransaction::submitIfConfirmed);
-          isRoundRunning = false;
-          startRound();
-        },
-        cause -> {
-          throw new IllegalStateException(
-              "the lock verification of epoch " + number + " failed", cause);
-        });
+    return CompletableFuture.allOf(verifications.toArray(CompletableFuture[]::new));
   }
 
   void end(String reason) {

@@ -11,6 +11,7 @@ import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.core.writeset.Definitions;
+import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.HomeContext;
 import java.time.Duration;
@@ -48,8 +49,8 @@ public final class LeasedTransaction implements HomeContext {
   /** Each state can change to any later one, except that only the second leads to the third. */
   private enum State {
     OPEN,
-    /** It waits for its round of {@link HomeEpoch}. */
-    SUBMITTING,
+    /** It has returned a writeset, and awaits its verification and its dispatcher's request. */
+    FINISHED,
     /** Its writeset is submitted, and is neither visible nor refused. */
     PENDING,
     CLOSED
@@ -61,7 +62,7 @@ public final class LeasedTransaction implements HomeContext {
   private final long startNanos;
   private final Listener listener;
 
-  /** Its leases and its entries at the gate, in the order in which {@link #close} ends them. */
+  /** Its leases, gate entries and verifications, in the order in which {@link #close} ends them. */
   private final List<Cancellable> registrations = new ArrayList<>();
 
   private State state = State.OPEN;
@@ -77,7 +78,9 @@ public final class LeasedTransaction implements HomeContext {
   private Cancellable admission = () -> {};
   private Cancellable multiSnapshotEntry = () -> {};
   private Cancellable idleTimer = () -> {};
-  private CompletableFuture<Void> verification = CompletableFuture.completedFuture(null);
+  private @Nullable Writeset finishedWriteset;
+  private boolean isVerified;
+  private boolean wasMultiSnapshot;
   private boolean hasBusyTable;
 
   LeasedTransaction(
@@ -203,6 +206,7 @@ public final class LeasedTransaction implements HomeContext {
   private Cancellable awaitPendingCommits(HomeRequest request, Runnable task) {
     footprint = request.accessedTables();
     if (request.isMultiSnapshot()) {
+      wasMultiSnapshot = true;
       multiSnapshotEntry.cancel();
       multiSnapshotEntry = getGate().addMultiSnapshotRequest(this, footprint);
     }
@@ -231,28 +235,55 @@ public final class LeasedTransaction implements HomeContext {
     return passage;
   }
 
-  /** Submits the finished writeset in the next round. */
+  /** Verifies the locks of the finished {@code writeset}, while that is sent to its dispatcher. */
+  public void finish(Writeset writeset) {
+    changeState(State.OPEN, State.FINISHED);
+    finishedWriteset = writeset;
+    CompletableFuture<Void> ownLocks = watchLocks(getTransaction().confirmFinish());
+    Futures.continueOn(
+        services.scheduler(),
+        CompletableFuture.allOf(ownLocks, getCurrentEpoch().verifyPredecessors(this)),
+        () -> {
+          isVerified = true;
+          submitIfVerified();
+        },
+        cause -> {
+          throw new IllegalStateException(
+              "a lock verification of epoch " + epochNumber + " failed", cause);
+        });
+  }
+
+  /** Submits the finished writeset once its locks are verified. */
   public void submit(Command.Certify command) {
     idleTimer.cancel();
-    changeState(State.OPEN, State.SUBMITTING);
     commit = command;
-    getCurrentEpoch().addToRound(this);
+    submitIfVerified();
+  }
+
+  /** Whether it can still commit, and {@code finisher} can have waited for one of its locks. */
+  boolean mayHaveBlocked(LeasedTransaction finisher) {
+    // The writeset of a routine lacks the locks that its exception handler has released.
+    return (state == State.FINISHED || state == State.PENDING)
+        && (finisher.wasMultiSnapshot
+            || LockOverlap.mayShareLock(
+                Objects.requireNonNull(finishedWriteset),
+                Objects.requireNonNull(finisher.finishedWriteset)));
   }
 
   /** Returns a future that completes once it has its locks, or has dealt with their loss. */
   CompletableFuture<Void> verifyLocks() {
+    return watchLocks(getTransaction().confirmLocks());
+  }
+
+  private CompletableFuture<Void> watchLocks(CompletableFuture<Void> confirmation) {
     CompletableFuture<Void> verified = new CompletableFuture<>();
-    if (state != State.SUBMITTING && state != State.PENDING) {
-      verified.complete(null);
-      return verified;
-    }
-    verification = verified;
+    registrations.add(() -> verified.complete(null));
     Futures.continueOn(
         services.scheduler(),
-        getTransaction().confirmLocks(),
+        confirmation,
         () -> verified.complete(null),
         cause -> {
-          if (state == State.SUBMITTING) {
+          if (state == State.FINISHED) {
             listener.onLocksLost();
           }
           reportLostLocks();
@@ -266,12 +297,16 @@ public final class LeasedTransaction implements HomeContext {
     commit = null;
   }
 
-  void submitIfConfirmed() {
+  private void submitIfVerified() {
     Command.Certify command = commit;
-    if (command == null || state != State.SUBMITTING || !getCurrentEpoch().isOpen()) {
+    if (command == null || !isVerified || state != State.FINISHED || !getCurrentEpoch().isOpen()) {
+      return;
+    } else if (getTransaction().hasLostLocks()) {
+      // The loss of a pending commit's locks would end the epoch.
+      listener.onLocksLost();
       return;
     }
-    changeState(State.SUBMITTING, State.PENDING);
+    changeState(State.FINISHED, State.PENDING);
     registrations.add(getGate().addPendingCommit(this, command.writeset()));
     listener.onSubmitted();
     services
@@ -341,7 +376,6 @@ public final class LeasedTransaction implements HomeContext {
     List<Cancellable> ended = List.copyOf(registrations);
     registrations.clear();
     ended.forEach(Cancellable::cancel);
-    verification.complete(null);
   }
 
   /** Whether it runs a request with unknown tables, or commits a schema change. */

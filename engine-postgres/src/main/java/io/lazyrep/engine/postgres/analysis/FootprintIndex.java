@@ -131,7 +131,8 @@ public final class FootprintIndex {
   private record Use(String name, boolean isWrite) {}
 
   /** The names in one text, and whether it can write them. */
-  private record Code(Set<String> names, boolean hasDml, boolean takesLocks, boolean isPredictable) {
+  private record Code(
+      Set<String> names, boolean hasDml, boolean takesLocks, boolean isPredictable) {
     static Code parse(String text, boolean canHaveCommands) {
       CodeWords words = CodeWords.of(text);
       return new Code(
@@ -202,7 +203,9 @@ public final class FootprintIndex {
     }
     Search search = new Search();
     search.addUse(new Use(ANY_STATEMENT, false));
-    return search.addCode(code, false) && search.run() ? new Prediction(List.copyOf(search.tables), search.takesLocks) : null;
+    return search.addCode(code, false) && search.run()
+        ? new Prediction(List.copyOf(search.tables), search.takesLocks)
+        : null;
   }
 
   private static boolean isAscii(String name) {

@@ -113,6 +113,16 @@ public final class GroupableTransaction implements EngineTransaction {
   }
 
   @Override
+  public CompletableFuture<Void> confirmFinish() {
+    return getSoloTransaction().confirmFinish();
+  }
+
+  @Override
+  public boolean hasLostLocks() {
+    return getSoloTransaction().hasLostLocks();
+  }
+
+  @Override
   public void prepareCommit() {
     getSoloTransaction().prepareCommit();
   }

@@ -512,9 +512,6 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
       // A backend that copies ignores Sync.
       return CompletableFuture.completedFuture(null);
     }
-    if (phase == Phase.FINISHED) {
-      advancePhase(Phase.SUBMITTED);
-    }
     BackendConnection connection = getConnection();
     connection.setReadingPaused(false);
     return connection
@@ -527,6 +524,27 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
                 throw new SqlErrorException(ExecutionErrors.ENGINE_FAILED);
               }
             });
+  }
+
+  /** The preparation of its commit has followed the writeset, and needs an open transaction. */
+  @Override
+  public CompletableFuture<Void> confirmFinish() {
+    if (offer == null || hasLostLocks()) {
+      return confirmLocks();
+    }
+    return committer
+        .prepare(offer)
+        .thenRun(
+            () -> {
+              if (hasLostLocks()) {
+                throw new SqlErrorException(ExecutionErrors.ENGINE_FAILED);
+              }
+            });
+  }
+
+  @Override
+  public boolean hasLostLocks() {
+    return phase != Phase.RELEASED && transaction.hasEnded();
   }
 
   @Override

@@ -90,6 +90,16 @@ interface LockProtocol {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** See {@code EngineTransaction.confirmFinish}. */
+  default CompletableFuture<Void> confirmFinish() {
+    return confirmLocks();
+  }
+
+  /** See {@code EngineTransaction.hasLostLocks}. */
+  default boolean hasLostLocks() {
+    return false;
+  }
+
   /** See {@code EngineTransaction.prepareCommit}. */
   default void prepareCommit() {}
 

@@ -277,6 +277,16 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
   }
 
   @Override
+  public CompletableFuture<Void> confirmFinish() {
+    return protocol.confirmFinish();
+  }
+
+  @Override
+  public boolean hasLostLocks() {
+    return protocol.hasLostLocks();
+  }
+
+  @Override
   public void prepareCommit() {
     protocol.prepareCommit();
   }
