@@ -21,7 +21,6 @@ import org.slf4j.LoggerFactory;
 final class HomeEpoch {
   private static final Logger LOG = LoggerFactory.getLogger(HomeEpoch.class);
 
-  private final HomeServices services;
   private final long number;
   private final long startVersion;
   private final TableGrants grants;
@@ -30,7 +29,6 @@ final class HomeEpoch {
   private boolean isOpen = true;
 
   HomeEpoch(HomeServices services, CommandResult.LeaseState initial) {
-    this.services = services;
     number = initial.lease().epoch();
     startVersion = initial.committedVersion();
     grants = new TableGrants(services, initial, () -> end("another replica has become the home"));
