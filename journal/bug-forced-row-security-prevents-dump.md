@@ -8,7 +8,7 @@ Found by a model that tested the import.
 the attribute.
 
 **Fix.** The engine removes the option from `CREATE ROLE` and `ALTER ROLE`, and then calls a function that only the
-database's owner may execute (`BypassRlsOption`). The log carries the attribute like the others.
+database's owner may execute (`PrivilegedClause`). The log carries the attribute like the others.
 
 A model that tested this fix found that its new branch for DDL hid the one that records `REASSIGN OWNED`, which then got `0A000`.
 The two are merged, and `sql_reassign_owned_refused.py` tests that.

@@ -11,6 +11,7 @@ import io.lazyrep.certifier.service.CertifierService;
 import io.lazyrep.certifier.store.WritesetStore;
 import io.lazyrep.certifier.stream.StreamService;
 import io.lazyrep.core.admin.NodeStatus;
+import io.lazyrep.core.changestream.Slot;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
@@ -195,6 +196,11 @@ public final class Certifier implements RunningNode {
     boolean isLeader =
         view.isLeader() && service.getConsensus().getConfirmedTerm() != Consensus.NO_TERM;
     return new NodeStatus(detail.isEmpty(), detail, isLeader, view.committedVersion(), null);
+  }
+
+  @Override
+  public List<Slot> listSlots() {
+    return service.listSlots();
   }
 
   @Override

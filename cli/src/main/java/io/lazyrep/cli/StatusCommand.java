@@ -6,6 +6,7 @@ import io.lazyrep.cli.admin.ClusterStatus;
 import io.lazyrep.cli.admin.ClusterTraffic;
 import io.lazyrep.cli.admin.Traffic;
 import io.lazyrep.cli.local.LocalCluster;
+import io.lazyrep.core.changestream.Slot;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
@@ -74,6 +75,17 @@ final class StatusCommand implements Callable<Integer> {
         + (table.cause().isEmpty() ? "" : " for: " + table.cause());
   }
 
+  private static String formatSlot(Slot slot) {
+    return slot.invalidation() != null
+        ? "slot %s: invalid".formatted(slot.name())
+        : "slot %s: %s, %d versions and %d s behind"
+            .formatted(
+                slot.name(),
+                slot.isActive() ? "active" : "inactive",
+                slot.lagVersions(),
+                slot.lagSeconds());
+  }
+
   private static String formatTable(ClusterStatus status) {
     ClusterTraffic traffic = ClusterTraffic.sum(status);
     ClusterHealth health = ClusterHealth.assess(status, traffic);
@@ -89,6 +101,7 @@ final class StatusCommand implements Callable<Integer> {
       lines.add("home: %s, epoch %d".formatted(status.lease().homeId(), status.lease().epoch()));
       status.listLeasedTables().forEach(table -> lines.add(formatLeasedTable(table)));
     }
+    status.listSlots().forEach(slot -> lines.add(formatSlot(slot)));
     lines.add(ROW_FORMAT.formatted("NODE", "STATE", "PID", "HTTP", "VERSION", "DETAIL"));
     for (ClusterStatus.Node node : status.nodes()) {
       NodeConfig config = node.config();

@@ -3,6 +3,7 @@ package io.lazyrep.replica;
 import io.lazyrep.core.admin.NodeStatus;
 import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.client.RemoteCertifierClient;
+import io.lazyrep.core.changestream.ChangeStreamRequest;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
@@ -10,16 +11,20 @@ import io.lazyrep.core.lease.HomeStatus;
 import io.lazyrep.core.storage.DiskMonitor;
 import io.lazyrep.core.storage.WorkerThread;
 import io.lazyrep.replica.activity.SessionDirectory;
+import io.lazyrep.replica.changestream.ChangeStreamConnection;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineContext;
 import io.lazyrep.replica.rebuild.Rebuilder;
 import io.lazyrep.transport.NettyReactor;
 import io.lazyrep.transport.NodeContext;
 import io.lazyrep.transport.RunningNode;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
@@ -31,6 +36,8 @@ public final class Replica implements RunningNode {
   private final ReplicaAgent agent;
   private final WorkerThread imageWorker = new WorkerThread("image-files");
   private final WorkerThread probeWorker = new WorkerThread("disk-probe");
+  private final ExecutorService streamWorkers =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("change-decoder", true));
   private final DiskMonitor diskMonitor;
   private volatile ClusterConfig cluster;
 
@@ -69,6 +76,15 @@ public final class Replica implements RunningNode {
             context.metrics());
     agent.start();
     agent.serveImages(context.transport().createReactor("image-transfer"), imageWorker);
+    serveChangeStreams(context.transport().createReactor("change-stream"));
+  }
+
+  private void serveChangeStreams(NettyReactor streamReactor) {
+    List<String> certifierIds =
+        cluster.getNodes(Role.CERTIFIER).stream().map(NodeConfig::id).toList();
+    streamReactor.serve(
+        ChangeStreamRequest.PROTOCOL,
+        () -> new ChangeStreamConnection(agent, streamReactor, streamWorkers, certifierIds));
   }
 
   /** Returns at once, while the engine starts. {@code engineFactory} runs on the event loop. */
@@ -121,6 +137,7 @@ public final class Replica implements RunningNode {
             reactor)
         .join();
     imageWorker.close();
+    streamWorkers.shutdownNow();
     engine.close();
     diskMonitor.close();
     probeWorker.close();

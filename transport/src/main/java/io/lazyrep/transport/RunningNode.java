@@ -1,9 +1,11 @@
 package io.lazyrep.transport;
 
 import io.lazyrep.core.admin.NodeStatus;
+import io.lazyrep.core.changestream.Slot;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.lease.HomeStatus;
 import java.time.Duration;
+import java.util.List;
 
 /** A started certifier, replica or dispatcher. */
 public interface RunningNode extends AutoCloseable {
@@ -13,6 +15,11 @@ public interface RunningNode extends AutoCloseable {
   /** May be called from any thread, and does not block. */
   default HomeStatus getHomeStatus() {
     return HomeStatus.NONE;
+  }
+
+  /** A certifier's replication slots. May be called from any thread, and does not block. */
+  default List<Slot> listSlots() {
+    return List.of();
   }
 
   /** Follows a change of the replicas or dispatchers. Called outside the event loops. */

@@ -10,6 +10,7 @@ import io.lazyrep.certifier.state.StorageState;
 import io.lazyrep.certifier.stream.StreamService;
 import io.lazyrep.core.certification.message.CertifierResponse;
 import io.lazyrep.core.certification.message.WritesetList;
+import io.lazyrep.core.changestream.Slot;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
@@ -58,6 +59,7 @@ public final class CertifierService implements StateMachine {
   private final StreamService stream;
   private final DiskQueue snapshotDisk;
   private final CertifierMetrics metrics;
+  private final SlotMetrics slotMetrics;
   private final Consensus consensus;
   private final ClientService clients;
   private final long snapshotIntervalBytes;
@@ -66,6 +68,7 @@ public final class CertifierService implements StateMachine {
   private long excessEntryBytes;
   private boolean isSnapshotRequested;
   private boolean isDeliveryPaused;
+  private volatile List<Slot> slots = List.of();
   private volatile View view = new View(0, 0, 0, StorageState.INITIAL, false);
 
   /** Must be called on {@code reactor}. {@code consensusFactory} calls back in later tasks only. */
@@ -88,11 +91,10 @@ public final class CertifierService implements StateMachine {
     clients = new ClientService(reactor, clock, cluster, consensus, () -> state, metrics);
     clients.start();
     Duration retention = cluster.get(CertifierSettings.LOG_RETENTION);
+    slotMetrics = new SlotMetrics(registry);
     reactor.scheduleRepeating(
         RETENTION_CHECK_INTERVAL,
-        () ->
-            stream.setFirstRecentVersion(
-                state.findFirstVersionSince(clock.instant().minus(retention).getEpochSecond())));
+        () -> updateRetention(clock.instant().getEpochSecond(), retention));
     // The nodes take their snapshots in turn, so that a quorum's disks are never busy with one.
     List<NodeConfig> certifiers = cluster.getNodes(Role.CERTIFIER);
     bytesSinceSnapshot = snapshotIntervalBytes * certifiers.indexOf(node) / certifiers.size();
@@ -101,6 +103,25 @@ public final class CertifierService implements StateMachine {
   /** May be called from any thread. */
   public View getView() {
     return view;
+  }
+
+  /** Up to a second old. May be called from any thread. */
+  public List<Slot> listSlots() {
+    return slots;
+  }
+
+  /** The retention starts at the oldest slot, whose large transactions can have earlier parts. */
+  private void updateRetention(long epochSecond, Duration retention) {
+    slots = state.listSlots(epochSecond);
+    slotMetrics.updateSlots(slots);
+    long lagSeconds =
+        slots.stream()
+            .filter(slot -> slot.invalidation() == null)
+            .mapToLong(Slot::lagSeconds)
+            .max()
+            .orElse(0);
+    stream.setFirstRecentVersion(
+        state.findFirstVersionSince(epochSecond - lagSeconds - retention.toSeconds()));
   }
 
   public Consensus getConsensus() {

@@ -14,6 +14,7 @@ import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.certification.message.Verdict.Aborted;
 import io.lazyrep.core.certification.message.Verdict.Cause;
 import io.lazyrep.core.certification.message.WritesetCommand;
+import io.lazyrep.core.changestream.Slot;
 import io.lazyrep.core.large.LargeRecord;
 import io.lazyrep.core.lease.HomeOrigin;
 import io.lazyrep.core.writeset.CommittedWriteset;
@@ -75,6 +76,7 @@ public final class CertifierState {
   private final CommitTimes commitTimes;
   private final LargeTransactions largeTransactions;
   private final LeaseTable leases;
+  private final SlotTable slots;
   private final LargeCertification large;
   private List<CommittedWriteset> newCommits = new ArrayList<>();
   private LogPosition position;
@@ -95,6 +97,7 @@ public final class CertifierState {
             StorageState.INITIAL),
         LargeTransactions.Image.EMPTY,
         LeaseTable.Image.EMPTY,
+        SlotTable.Image.EMPTY,
         History.startAfter(0),
         Ranges.NOT_STARTED,
         List.of());
@@ -104,6 +107,7 @@ public final class CertifierState {
       Image image,
       LargeTransactions.Image largeImage,
       LeaseTable.Image leaseImage,
+      SlotTable.Image slotImage,
       History history,
       Ranges ranges,
       List<Generation> generations) {
@@ -122,6 +126,7 @@ public final class CertifierState {
     commitTimes = new CommitTimes(history.times());
     largeTransactions = new LargeTransactions(largeImage, ranges.locks());
     leases = new LeaseTable(leaseImage, largeTransactions);
+    slots = new SlotTable(slotImage, commitTimes, counters, () -> getPosition().version());
     large =
         new LargeCertification(
             largeTransactions, conflicts, window, rangeHistory, leases, new LargeLog());
@@ -200,6 +205,9 @@ public final class CertifierState {
       return new CommandResult.Value(adoptBackup(seed.backup()) ? 1 : 0);
     } else if (command instanceof Command.RecordTime time) {
       commitTimes.recordTime(time.epochSecond(), position.version());
+      slots.expireSlots(time.epochSecond());
+    } else if (command instanceof Command.ChangeSlots change) {
+      return new CommandResult.Slots(slots.applyCommand(clientId, change));
     } else if (command instanceof Command.ReadTimes read) {
       return new CommandResult.Times(
           commitTimes.listSeconds(read.firstVersion(), position.version()));
@@ -218,6 +226,7 @@ public final class CertifierState {
       locks.revokeClient(revoke.clientId());
       uploads.revokeClient(revoke.clientId());
       large.revokeClient(revoke.clientId());
+      slots.revokeClient(revoke.clientId());
     } else if (command instanceof Command.BeginTerm term) {
       window.resize(term.generationKeys(), term.generationCount());
       storage = storage.withCertifierCount(term.certifierCount());
@@ -473,6 +482,11 @@ public final class CertifierState {
     return !uploads.isEmpty();
   }
 
+  /** Describes the replication slots at {@code epochSecond}. */
+  public List<Slot> listSlots(long epochSecond) {
+    return slots.listSlots(epochSecond);
+  }
+
   public StorageState getStorage() {
     return storage;
   }
@@ -481,6 +495,7 @@ public final class CertifierState {
   public Set<Long> getLeaseHolders() {
     Set<Long> clientIds = new TreeSet<>(locks.getClientIds());
     clientIds.addAll(uploads.getClientIds());
+    clientIds.addAll(slots.getClientIds());
     clientIds.addAll(largeTransactions.getClientIds());
     return clientIds;
   }
@@ -501,6 +516,7 @@ public final class CertifierState {
         image,
         largeTransactions.exportImage(),
         leases.exportImage(),
+        slots.exportImage(),
         new History(committedIds.exportImage(), commitTimes.exportImage()),
         new Ranges(rangeHistory.exportImage(), largeTransactions.exportRanges()),
         window.captureGenerations());

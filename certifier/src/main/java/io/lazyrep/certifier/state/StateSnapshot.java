@@ -24,11 +24,15 @@ public final class StateSnapshot {
   /** Snapshots of formats 1 to 4 lack it. */
   private static final String RANGE_FILE = "key-ranges";
 
+  /** Snapshots of formats 1 to 4 lack it. */
+  private static final String SLOTS_FILE = "slots";
+
   private static final String GENERATION_PREFIX = "generation-";
 
   private final CertifierState.Image image;
   private final LargeTransactions.Image largeImage;
   private final LeaseTable.Image leaseImage;
+  private final SlotTable.Image slotImage;
   private final CertifierState.History history;
   private final CertifierState.Ranges ranges;
   private final List<Supplier<Generation.Image>> generations;
@@ -37,12 +41,14 @@ public final class StateSnapshot {
       CertifierState.Image image,
       LargeTransactions.Image largeImage,
       LeaseTable.Image leaseImage,
+      SlotTable.Image slotImage,
       CertifierState.History history,
       CertifierState.Ranges ranges,
       List<Supplier<Generation.Image>> generations) {
     this.image = image;
     this.largeImage = largeImage;
     this.leaseImage = leaseImage;
+    this.slotImage = slotImage;
     this.history = history;
     this.ranges = ranges;
     this.generations = generations;
@@ -54,6 +60,7 @@ public final class StateSnapshot {
     RecordFiles.writeRecord(
         directory.resolve(LARGE_FILE), LargeTransactions.Image.class, largeImage);
     RecordFiles.writeRecord(directory.resolve(LEASE_FILE), LeaseTable.Image.class, leaseImage);
+    RecordFiles.writeRecord(directory.resolve(SLOTS_FILE), SlotTable.Image.class, slotImage);
     RecordFiles.writeRecord(directory.resolve(HISTORY_FILE), CertifierState.History.class, history);
     RecordFiles.writeRecord(directory.resolve(RANGE_FILE), CertifierState.Ranges.class, ranges);
     for (int index = 0; index < generations.size(); index++) {
@@ -72,6 +79,7 @@ public final class StateSnapshot {
     }
     Path largeFile = directory.resolve(LARGE_FILE);
     Path leaseFile = directory.resolve(LEASE_FILE);
+    Path slotsFile = directory.resolve(SLOTS_FILE);
     Path historyFile = directory.resolve(HISTORY_FILE);
     Path rangeFile = directory.resolve(RANGE_FILE);
     CertifierState.Image image =
@@ -84,6 +92,9 @@ public final class StateSnapshot {
         Files.exists(leaseFile)
             ? RecordFiles.readRecord(leaseFile, LeaseTable.Image.class)
             : LeaseTable.Image.EMPTY,
+        Files.exists(slotsFile)
+            ? RecordFiles.readRecord(slotsFile, SlotTable.Image.class)
+            : SlotTable.Image.EMPTY,
         Files.exists(historyFile)
             ? RecordFiles.readRecord(historyFile, CertifierState.History.class)
             : CertifierState.History.startAfter(image.position().version()),

@@ -3,6 +3,7 @@ package io.lazyrep.cli.admin;
 import io.lazyrep.cli.admin.ClusterStatus.Node;
 import io.lazyrep.cli.admin.ClusterStatus.State;
 import io.lazyrep.cli.config.NodeIds;
+import io.lazyrep.core.changestream.Slot;
 import io.lazyrep.core.config.Role;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,13 @@ public record ClusterHealth(List<String> outages, List<String> warnings) {
       health.outages.add("No certifier quorum: reads and writes fail.");
     }
     health.assessDisks(status);
+    for (Slot slot : status.listSlots()) {
+      if (slot.invalidation() != null) {
+        health.warnings.add(
+            "Replication slot %s is invalid, because %s."
+                .formatted(slot.name(), slot.invalidation()));
+      }
+    }
     traffic.findLatest().ifPresent(latest -> health.assessErrors(latest.rates()));
     for (Role role : Role.values()) {
       health.assessRole(status.getNodes(role), role);

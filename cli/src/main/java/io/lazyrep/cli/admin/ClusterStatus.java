@@ -3,6 +3,7 @@ package io.lazyrep.cli.admin;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lazyrep.core.admin.NodeStatus;
 import io.lazyrep.core.certification.message.Barrier;
+import io.lazyrep.core.changestream.Slot;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
@@ -137,6 +138,16 @@ public record ClusterStatus(@Nullable Long committedVersion, Lease lease, List<N
                     lease.briefTables().names().contains(table),
                     causesByTable.getOrDefault(table, "")))
         .toList();
+  }
+
+  /** Returns the replication slots that the leader reports. */
+  public List<Slot> listSlots() {
+    return nodes.stream()
+        .filter(node -> node.status().isLeader())
+        .flatMap(node -> Stream.ofNullable(node.report()))
+        .map(NodeReport::slots)
+        .findAny()
+        .orElse(List.of());
   }
 
   public Node getNode(String nodeId) {

@@ -1,8 +1,10 @@
 package io.lazyrep.cli.admin;
 
 import io.lazyrep.core.admin.NodeStatus;
+import io.lazyrep.core.changestream.Slot;
 import io.lazyrep.core.lease.HomeStatus;
 import io.lazyrep.core.runtime.Protocol;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param release as {@code lazyrep --version} prints it
  * @param traffic of a dispatcher
+ * @param slots of a certifier
  */
 public record NodeReport(
     NodeStatus status,
@@ -17,7 +20,8 @@ public record NodeReport(
     String release,
     Storage storage,
     @Nullable Traffic traffic,
-    HomeStatus home) {
+    HomeStatus home,
+    List<Slot> slots) {
   public static final Protocol<Request, NodeReport> PROTOCOL =
       new Protocol<>("node-status", Request.class, NodeReport.class);
 

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lazyrep.cli.config.NodeIds;
 import io.lazyrep.cli.config.NodePorts;
+import io.lazyrep.core.changestream.Slot;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 
@@ -22,6 +23,8 @@ public final class StatusJson {
     health.listProblems().forEach(root.putArray("problems")::add);
     root.put("committed_version", status.committedVersion());
     writeHome(status, root);
+    ArrayNode slots = root.putArray("slots");
+    status.listSlots().forEach(slot -> writeSlot(slot, slots.addObject()));
     ArrayNode nodes = root.putArray("nodes");
     status.nodes().forEach(node -> writeNode(node, nodes.addObject()));
     traffic.missingIds().forEach(root.putArray("missing_dispatchers")::add);
@@ -42,6 +45,16 @@ public final class StatusJson {
       }
     }
     return root;
+  }
+
+  private static void writeSlot(Slot slot, ObjectNode object) {
+    object
+        .put("name", slot.name())
+        .put("active", slot.isActive())
+        .put("confirmed_version", slot.confirmedVersion())
+        .put("lag_versions", slot.lagVersions())
+        .put("lag_seconds", slot.lagSeconds())
+        .put("invalidation", slot.invalidation());
   }
 
   private static void writeHome(ClusterStatus status, ObjectNode root) {

@@ -10,6 +10,7 @@ import io.lazyrep.cli.config.NodeSettings;
 import io.lazyrep.cli.node.HttpEndpoint.Response;
 import io.lazyrep.cli.node.HttpEndpoint.Route;
 import io.lazyrep.core.admin.NodeStatus;
+import io.lazyrep.core.changestream.Slot;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
@@ -133,7 +134,8 @@ public final class NodeServer {
                         release,
                         NodeMetrics.readStorage(metrics),
                         traffic == null ? null : traffic.summarize(reactor.getNanoTime()),
-                        getHomeStatus())));
+                        getHomeStatus(),
+                        listSlots())));
   }
 
   private HttpEndpoint serveHttp(StatusSampler sampler, Optional<NodeCertificate> certificate)
@@ -160,6 +162,11 @@ public final class NodeServer {
     }
     RunningNode current = role;
     return current == null ? STARTING : current.getStatus();
+  }
+
+  private List<Slot> listSlots() {
+    RunningNode current = role;
+    return current == null ? List.of() : current.listSlots();
   }
 
   private HomeStatus getHomeStatus() {

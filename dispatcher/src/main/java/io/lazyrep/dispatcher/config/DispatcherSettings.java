@@ -1,5 +1,6 @@
 package io.lazyrep.dispatcher.config;
 
+import io.lazyrep.core.changestream.SlotClient;
 import io.lazyrep.core.config.Setting;
 import java.time.Duration;
 import java.util.List;
@@ -95,6 +96,7 @@ public final class DispatcherSettings {
           COMMIT_TIMEOUT,
           REPLICA_TIMEOUT,
           TARGET_LAG,
+          SlotClient.RETENTION,
           ADMISSION_TIMEOUT);
 
   private DispatcherSettings() {}

@@ -114,6 +114,11 @@ public final class ReplicaPool {
     return hasServingReplica;
   }
 
+  /** For connections to the replicas with other protocols. */
+  public Reactor getReactor() {
+    return reactor;
+  }
+
   public ResendPolicy getResendPolicy() {
     return resendPolicy;
   }

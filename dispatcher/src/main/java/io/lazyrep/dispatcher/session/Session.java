@@ -53,6 +53,7 @@ final class Session implements Pipeline.Owner {
   private final ExtendedProtocol extendedProtocol;
   private final SessionRegistry.CancelKey cancelKey;
   private final SessionMonitor monitor;
+  private final @Nullable ReplicationSession replication;
   private final Map<TrackedSetting, String> startupSettings;
 
   /** The remaining statements of the Query message in progress. */
@@ -115,6 +116,10 @@ final class Session implements Pipeline.Owner {
             cluster, context, pipeline, statements, portals, notifications, server.statusSource);
     extendedProtocol =
         new ExtendedProtocol(server.statements, pipeline, statements, portals, runner, monitor);
+    replication =
+        parameters.isReplication()
+            ? new ReplicationSession(server, connection, input, output, context, pipeline, runner)
+            : null;
   }
 
   void start(String user, boolean hasConnectionLimit) {
@@ -130,6 +135,14 @@ final class Session implements Pipeline.Owner {
   /** Has an engine validate the startup parameters and report the initial ones. */
   private void reportParameters() {
     isAdmitted = true;
+    if (replication == null) {
+      completeStartup();
+    } else {
+      replication.checkPrivilege(this::completeStartup);
+    }
+  }
+
+  private void completeStartup() {
     pipeline.forward(new Operation.ReportParameters(), null);
     pipeline.commit(
         () -> {
@@ -146,6 +159,9 @@ final class Session implements Pipeline.Owner {
   /** Throws a SqlErrorException if the connection must end. */
   void processInput() {
     batchTimer.cancel();
+    if (replication != null) {
+      replication.processInput();
+    }
     if (monitor.isTerminating() && !pipeline.isBusy()) {
       if (awaitsOnlyReadyForQuery()) {
         writeReadyForQuery();
@@ -234,6 +250,9 @@ final class Session implements Pipeline.Owner {
     server.sessions.remove(cancelKey.processId());
     server.registry.unregister(cancelKey);
     pipeline.close();
+    if (replication != null) {
+      replication.release();
+    }
     notifications.release();
     statements.release();
     stateMemory.release();
@@ -361,6 +380,9 @@ final class Session implements Pipeline.Owner {
     WireFormat.requireEnd(body);
 
     monitor.onQuery(text);
+    if (replication != null && replication.tryRunCommand(text)) {
+      return;
+    }
     statements.replace("", null);
     Iterator<String> texts = text.indexOf(';') < 0 ? List.of(text).iterator() : new SqlScript(text);
     script = texts.hasNext() ? texts : List.of("").iterator();

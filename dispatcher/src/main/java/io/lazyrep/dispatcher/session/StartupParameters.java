@@ -1,7 +1,7 @@
 package io.lazyrep.dispatcher.session;
 
-import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.dispatcher.changestream.ReplicationParser;
 import io.lazyrep.dispatcher.statement.CommandParser;
 import io.lazyrep.dispatcher.statement.Identifiers;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
@@ -29,7 +29,8 @@ record StartupParameters(
     String database,
     Map<String, String> engineSettings,
     Map<TrackedSetting, String> dispatcherSettings,
-    List<String> protocolOptions) {
+    List<String> protocolOptions,
+    boolean isReplication) {
 
   private static final Pattern ARGUMENT = Pattern.compile("(?:\\\\.|\\S)++");
   private static final Set<String> FALSE_VALUES = Set.of("false", "off", "no", "0");
@@ -53,10 +54,9 @@ record StartupParameters(
       throw new SqlErrorException("28000", "no PostgreSQL user name specified in startup packet");
     }
     String database = Objects.requireNonNullElse(values.remove("database"), "");
-    if (!FALSE_VALUES.contains(Objects.requireNonNullElse(values.remove("replication"), "off"))) {
-      throw new SqlErrorException(
-          SqlError.ofUnsupported(
-              "replication connections are not supported", "Use pg_dump to copy the data."));
+    String replication = Objects.requireNonNullElse(values.remove("replication"), "off");
+    if (!FALSE_VALUES.contains(replication) && !replication.equals("database")) {
+      throw ReplicationParser.createPhysicalRefusal();
     }
     parseOptions(Objects.requireNonNullElse(values.remove("options"), ""))
         .forEach(values::putIfAbsent);
@@ -77,7 +77,8 @@ record StartupParameters(
         database.isEmpty() ? user : database,
         Map.copyOf(engineSettings),
         dispatcherSettings,
-        protocolOptions);
+        protocolOptions,
+        replication.equals("database"));
   }
 
   /** Parses {@code -c name=value} and {@code --name=value}, where a backslash escapes a space. */

@@ -214,7 +214,7 @@ final class StatementRunner {
     } else if (command instanceof Command.SetModes modes) {
       control.setModes(modes);
     } else if (command instanceof Command.ImportSnapshot snapshot) {
-      control.importSnapshot(snapshot);
+      importSnapshot(snapshot, () -> pipeline.reply(encodeTag("SET")));
     } else if (command instanceof Command.SetValue set) {
       setValue(statement, set);
     } else if (command instanceof Command.ResetAll) {
@@ -235,6 +235,9 @@ final class StatementRunner {
     } else if (command instanceof Command.Unlisten unlisten) {
       notifications.unlisten(unlisten.channel());
       pipeline.reply(encodeTag("UNLISTEN"));
+    } else if (command instanceof Command.ShowWalLevel) {
+      // Consumers test it before they use the change stream, for which the servers need no WAL.
+      replyWithValue(cluster.leases().hasRowLocks() ? "logical" : "minimal", "SHOW");
     } else if (command instanceof Command.Show show) {
       boolean isLastReplica = show.column().equals(TrackedSetting.LAST_REPLICA);
       replyWithValue(
@@ -247,6 +250,10 @@ final class StatementRunner {
     } else if (command instanceof Command.GetTransactionStatus query) {
       resolveTransaction(query.id() == null ? parameter : query.id());
     }
+  }
+
+  void importSnapshot(Command.ImportSnapshot snapshot, Runnable next) {
+    control.importSnapshot(snapshot, next);
   }
 
   private void setValue(ParsedStatement statement, Command.SetValue command) {

@@ -72,7 +72,7 @@ final class TransactionControl {
    * Starts the transaction on the replica that holds the snapshot. It is read-only, because its
    * writes would be certified from a later version than the snapshot's.
    */
-  void importSnapshot(Command.ImportSnapshot command) {
+  void importSnapshot(Command.ImportSnapshot command, Runnable next) {
     Transaction transaction = pipeline.getTransaction();
     if (command.replicaId().isEmpty()) {
       throw new SqlErrorException(
@@ -88,7 +88,7 @@ final class TransactionControl {
         () -> {
           // On another replica or later, nativeId can name another snapshot.
           transaction.history.discard();
-          pipeline.reply(StatementRunner.encodeTag("SET"));
+          next.run();
         });
   }
 

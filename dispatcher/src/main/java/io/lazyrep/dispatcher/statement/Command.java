@@ -61,6 +61,8 @@ public sealed interface Command {
   /** The column is the name of the setting. */
   record Show(String column) implements ReturnsValue {}
 
+  record ShowWalLevel(String column) implements ReturnsValue {}
+
   record GetTransactionId(String column) implements ReturnsValue {}
 
   /** A null {@code id} stands for the first parameter. */

@@ -229,7 +229,9 @@ public final class CommandParser {
   private @Nullable Command parseShow() {
     cursor.readToken();
     String key = parseSettingKey();
-    if (key.equals(TrackedSetting.LAST_REPLICA)) {
+    if (key.equals("wal_level")) {
+      return new Command.ShowWalLevel(key);
+    } else if (key.equals(TrackedSetting.LAST_REPLICA)) {
       return new Command.Show(key);
     }
     TrackedSetting setting = TrackedSetting.find(key);

@@ -22,6 +22,7 @@ import io.lazyrep.engine.postgres.backup.PostgresImage;
 import io.lazyrep.engine.postgres.backup.RestoredIndexes;
 import io.lazyrep.engine.postgres.backup.TruncationCheck;
 import io.lazyrep.engine.postgres.capture.LargeContext;
+import io.lazyrep.engine.postgres.changestream.PostgresChangeSource;
 import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.database.ReplicatedDatabase;
@@ -36,6 +37,7 @@ import io.lazyrep.engine.postgres.server.PostmasterMonitor;
 import io.lazyrep.engine.postgres.server.ReloadMonitor;
 import io.lazyrep.engine.postgres.transaction.TransactionServices;
 import io.lazyrep.replica.engine.ChangeReport;
+import io.lazyrep.replica.engine.ChangeSource;
 import io.lazyrep.replica.engine.Engine;
 import io.lazyrep.replica.engine.EngineContext;
 import io.lazyrep.replica.engine.EngineCorruptionException;
@@ -390,6 +392,12 @@ public final class PostgresEngine implements Engine {
   @Override
   public CompletableFuture<EngineSnapshot> openSnapshot() {
     return Objects.requireNonNull(run.database, "the engine has not started").openSnapshot();
+  }
+
+  @Override
+  public CompletableFuture<ChangeSource> openChangeSource() {
+    return PostgresChangeSource.open(
+        Objects.requireNonNull(run.connector, "the engine has not started"), context.certifier());
   }
 
   @Override

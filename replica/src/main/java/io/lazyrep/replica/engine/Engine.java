@@ -119,6 +119,12 @@ public interface Engine extends AutoCloseable {
   /** Opens a snapshot of the applied version. The agent applies nothing until it is open. */
   CompletableFuture<EngineSnapshot> openSnapshot();
 
+  /** Opens what one consumer of the change stream needs. */
+  default CompletableFuture<ChangeSource> openChangeSource() {
+    return CompletableFuture.failedFuture(
+        new EngineUnavailableException("the engine has no change stream"));
+  }
+
   /** Begins a physical copy. Up to four may be open, and none outlives {@link #stop} or a start. */
   CompletableFuture<EngineImage> openImage();
 

@@ -2,6 +2,7 @@ package io.lazyrep.core.certification.message;
 
 import io.lazyrep.core.backup.BackupInfo;
 import io.lazyrep.core.certification.client.CertifierClient;
+import io.lazyrep.core.changestream.SlotCommand;
 import io.lazyrep.core.codec.Tag;
 import io.lazyrep.core.large.ApplyReport;
 import io.lazyrep.core.large.LockCoverage;
@@ -246,4 +247,12 @@ public sealed interface Command {
   /** As {@code command}, for a transaction that has run under the lease. */
   @Tag(0x1e03)
   record AtHome(HomeOrigin origin, WritesetCommand command) implements Command {}
+
+  /**
+   * Returns {@link CommandResult.Slots}.
+   *
+   * @param historyId that of the sender. The slots of earlier histories are invalidated.
+   */
+  @Tag(0x5101)
+  record ChangeSlots(SlotCommand command, long historyId) implements Command {}
 }

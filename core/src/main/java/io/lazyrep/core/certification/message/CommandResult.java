@@ -1,5 +1,6 @@
 package io.lazyrep.core.certification.message;
 
+import io.lazyrep.core.changestream.SlotResult;
 import io.lazyrep.core.large.ApplyReport;
 import io.lazyrep.core.lease.Lease;
 import java.util.List;
@@ -66,4 +67,6 @@ public sealed interface CommandResult {
    * @param isOwner whether the command's sender has started the epoch of {@code lease}
    */
   record LeaseState(Lease lease, long committedVersion, boolean isOwner) implements CommandResult {}
+
+  record Slots(SlotResult result) implements CommandResult {}
 }

@@ -125,6 +125,11 @@ public record SkippedVersions(Set<String> counterNames, Map<String, Long> absenc
     return Long.parseLong(name, name.lastIndexOf(' ') + 1, name.length(), 10);
   }
 
+  /** Returns 0 if no version is skipped. */
+  public long findLastVersion() {
+    return counterNames.stream().mapToLong(SkippedVersions::parseVersion).max().orElse(0);
+  }
+
   public boolean containsVersion(long version) {
     return containsAnyVersion(version, version);
   }

@@ -684,6 +684,8 @@ public final class Applier {
               recordRewrites(steps, newPlanner.getCatalog(), target.version());
               if (changesSchema) {
                 discardRowStatements();
+                transaction.enqueue(
+                    "SELECT lazyrep_internal.commit_definitions($1::int8)", target.version());
                 nameHashes.recordReplacement(getCatalog().getObjectNamesHash(), target.version());
                 earlyApplier.enqueueOutdatedApplyStops(
                     transaction, getCatalog(), newPlanner.getCatalog());

@@ -24,6 +24,7 @@ final class StepRunner {
   private boolean isPlannerStale;
   private boolean isConfined;
   private boolean onlyAddsObjects;
+  private int ddlCount;
 
   /** {@code basePlanner} has the schema before the transaction. */
   StepRunner(
@@ -56,6 +57,7 @@ final class StepRunner {
             previous.thenCompose(
                 done -> {
                   isPlannerStale = true;
+                  ddlCount++;
                   return connection.query(
                       "SELECT lazyrep_internal.apply_ddl($1::jsonb, $2::text, $3::boolean)",
                       ddl.settings(),
@@ -162,9 +164,16 @@ final class StepRunner {
   private CompletableFuture<RowPlanner> reloadPlanner() {
     connection.retainStatements(CatalogLoader.getQueries());
     Catalog base = basePlanner.getCatalog();
-    return (isConfined || onlyAddsObjects
-            ? CatalogLoader.reloadLockedRelations(connection, base, onlyAddsObjects)
-            : CatalogLoader.reload(connection, base))
+    return connection
+        .query(
+            "SELECT lazyrep_internal.record_definitions($1::int4, $2::boolean)",
+            ddlCount,
+            isConfined)
+        .thenCompose(
+            recorded ->
+                isConfined || onlyAddsObjects
+                    ? CatalogLoader.reloadLockedRelations(connection, base, onlyAddsObjects)
+                    : CatalogLoader.reload(connection, base))
         .thenApply(
             catalog -> {
               planner = new RowPlanner(catalog);

@@ -2,6 +2,9 @@ package io.lazyrep.engine.postgres.calls;
 
 import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.message.SequenceDefinition;
+import io.lazyrep.core.certification.message.SessionId;
+import io.lazyrep.core.changestream.SlotClient;
+import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.engine.postgres.catalog.RelationChanges;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
@@ -36,6 +39,7 @@ public final class AgentCalls {
   private final SessionDirectory sessionDirectory;
   private final BackendSessions backendSessions;
   private final CertifierClient certifier;
+  private final ClusterConfig cluster;
   private final Path socketDirectory;
   private final SequenceAllocator sequences;
   private @Nullable SequenceRefresher refresher;
@@ -46,6 +50,7 @@ public final class AgentCalls {
     this.backendSessions = backendSessions;
     sessionDirectory.setBackendSource(backendSessions::listActivities);
     certifier = context.certifier();
+    cluster = context.cluster();
     this.socketDirectory = socketDirectory;
     sequences = context.createSequenceAllocator();
   }
@@ -91,6 +96,10 @@ public final class AgentCalls {
 
   CertifierClient getCertifier() {
     return certifier;
+  }
+
+  SlotClient createSlotClient(SessionId session) {
+    return new SlotClient(certifier, cluster, session.getProcessId());
   }
 
   BackendSessions getBackendSessions() {

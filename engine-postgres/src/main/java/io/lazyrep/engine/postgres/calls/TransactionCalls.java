@@ -178,6 +178,8 @@ public final class TransactionCalls {
               Long.parseLong(fields[1]),
               firstId -> reply.accept(Long.toString(firstId)));
       case "session" -> new SessionCalls(shared, session, listener).handleCall(fields, reply);
+      case "slot" ->
+          new SlotCalls(shared.createSlotClient(session), listener).handleCall(fields, reply);
       case "lock" ->
           callLock(
               new LockCall.Acquire(

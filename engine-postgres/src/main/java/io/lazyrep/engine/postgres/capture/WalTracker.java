@@ -48,7 +48,7 @@ public final class WalTracker {
           .formatted(SLOT_NAME);
 
   /** Before PostgreSQL 17, only the commit of a transaction that has written WAL flushes it. */
-  private static final String FLUSH = "SELECT pg_logical_emit_message(true, 'lazyrep', '')";
+  private static final String FLUSH = "SELECT lazyrep_pg_logical_emit_message(true, 'lazyrep', '')";
 
   private final BackendConnection connection;
   private final BackendConnection flushConnection;

@@ -74,6 +74,8 @@ public final class SchemaInstaller {
           "client-context.sql",
           "held-cursors.sql",
           "in-place.sql",
+          "slots.sql",
+          "publications.sql",
           "function-guards.sql",
           "rebind-calls.sql",
           "activate.sql");

@@ -73,9 +73,15 @@ final class NoticeHandler implements TransactionCalls.Listener {
       effects.onAssignment(SettingTracker.readAssignedName(notice));
     } else if (isDebugOutput) {
       effects.getTrace().checkStatement(notice, effects::acceptNestedChange);
-    } else if (!effects.getTrace().hidesNotice(notice)) {
+    } else if (!effects.getTrace().hidesNotice(notice) && !isWalLevelWarning(notice)) {
       replies.addNotice(message);
     }
+  }
+
+  /** The change stream needs no logical WAL. */
+  private static boolean isWalLevelWarning(ErrorFields notice) {
+    return notice.getSqlState().equals("55000")
+        && "CreatePublication".equals(notice.fields().get('R'));
   }
 
   private void refuse(SqlError refusal) {

@@ -17,8 +17,8 @@ import io.lazyrep.engine.postgres.capture.BulkCopy;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
-import io.lazyrep.engine.postgres.ddl.BypassRlsOption;
 import io.lazyrep.engine.postgres.ddl.DdlRewriter;
+import io.lazyrep.engine.postgres.ddl.PrivilegedClause;
 import io.lazyrep.engine.postgres.ddl.RoleCreation;
 import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
@@ -409,7 +409,7 @@ public final class OperationWriter {
               ? DdlRewriter.removeConcurrently(statement.text())
               : statement.text();
       String parsedText =
-          entry.profile.kind() == StatementKind.DDL ? BypassRlsOption.removeOption(text) : text;
+          entry.profile.kind() == StatementKind.DDL ? PrivilegedClause.removeClauses(text) : text;
       signatures.writeParse(
           index,
           statement,
@@ -514,10 +514,8 @@ public final class OperationWriter {
     } else if (profile.kind() == StatementKind.DDL) {
       RoleCreation.writeRenumbering(
           profile.statement().text(), connection, createHiddenHandler(index));
-      BypassRlsOption option = BypassRlsOption.findOption(profile.statement().text());
-      if (option != null) {
-        option.writeCall(connection, createHiddenHandler(index));
-      }
+      PrivilegedClause.writeCalls(
+          profile.statement().text(), connection, createHiddenHandler(index));
       if (capture != null) {
         capture.enqueueAfterStatement(connection);
         // If those statements fail, the skipped Close attributes the error to this operation.

@@ -263,6 +263,7 @@ DECLARE
     index_settings text := nullif(current_setting('lazyrep_internal.index_settings', true), '');
     settings jsonb := coalesce(index_settings, '{}');
     has_named_schemas boolean := false;
+    publication_ids oid[];
     has_result boolean := false;
     result bytea;
 BEGIN
@@ -311,6 +312,8 @@ BEGIN
                 has_named_schemas := true;
                 saved_schemas := saved_schemas || lazyrep_internal.grant_schema_usage(
                     saved.relowner, lazyrep_internal.list_named_schemas(table_id));
+            ELSIF SQLSTATE IN ('55000', '42P10') AND NOT is_query AND publication_ids IS NULL THEN
+                publication_ids := lazyrep_internal.toggle_identity_checks(table_id, NULL);
             ELSIF is_query OR NOT (stores_all_values OR is_fallback) THEN
                 RAISE;
             ELSE
@@ -319,6 +322,9 @@ BEGIN
             END IF;
         END;
     END LOOP;
+    IF publication_ids IS NOT NULL THEN
+        PERFORM lazyrep_internal.toggle_identity_checks(table_id, publication_ids);
+    END IF;
     -- run_as has reset it.
     PERFORM lazyrep_set_config('lazyrep_internal.index_settings', index_settings, true);
     IF copied_columns <> '{}' THEN
@@ -432,6 +438,9 @@ BEGIN
     PERFORM lazyrep_internal.run_as_owner(table_id, format('DELETE FROM ONLY %s', table_id), 0, false, true);
     UPDATE pg_constraint SET convalidated = false WHERE confrelid = table_id;
 END $$;
+
+-- Follows the rows of begin_table_copy. It separates them from the client's own, which the change stream publishes.
+CREATE OR REPLACE FUNCTION lazyrep_internal.end_table_copies() RETURNS void LANGUAGE plpgsql AS 'BEGIN END';
 
 CREATE OR REPLACE FUNCTION lazyrep_internal.mark_foreign_key_valid(table_id regclass, key_name name)
 RETURNS void LANGUAGE sql AS $$

@@ -342,6 +342,8 @@ BEGIN
     FOREACH table_id IN ARRAY copied_tables LOOP
         PERFORM lazyrep_internal.record_all_rows(table_id);
     END LOOP;
+    PERFORM lazyrep_internal.record_agent_statement('SELECT lazyrep_internal.end_table_copies()')
+    WHERE copied_tables <> '{}';
     PERFORM lazyrep_internal.record_agent_statement(
         format('SELECT lazyrep_internal.mark_foreign_key_valid(%L, %L)', conrelid::regclass, conname))
     FROM pg_constraint WHERE copied_tables <> '{}' AND confrelid = ANY (copied_tables) AND convalidated;

@@ -161,9 +161,9 @@ BEGIN
         ) key_types (type_id)
         WHERE lazyrep_internal.holds_object_ids(type_id));
 
-    PERFORM lazyrep_internal.refuse('logical replication from a replica is not supported',
-        'Read the tables through a dispatcher.')
-    WHERE command_tag ~ 'PUBLICATION|SUBSCRIPTION';
+    PERFORM lazyrep_internal.check_publications();
+    PERFORM lazyrep_internal.refuse('subscriptions are not supported', 'Use lazyrep import to copy a database.')
+    WHERE command_tag ~ 'SUBSCRIPTION';
 END $$;
 
 -- The checks that a later statement of the same transaction may still satisfy.

@@ -52,7 +52,7 @@ BEGIN
     WHERE role_id >= 16384 AND role_id <> target.datdba;
 END $$;
 
--- For BypassRlsOption.java. Without the attribute, no role could dump a table with forced row security.
+-- For PrivilegedClause.java. Without the attribute, no role could dump a table with forced row security.
 CREATE OR REPLACE FUNCTION lazyrep_internal.set_bypassrls(role_name name, is_granted boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -62,8 +62,26 @@ BEGIN
     EXECUTE format('ALTER ROLE %I %sBYPASSRLS', role_name, CASE WHEN NOT is_granted THEN 'NO' END);
 END $$;
 
-REVOKE ALL ON FUNCTION lazyrep_internal.set_bypassrls FROM PUBLIC;
-GRANT EXECUTE ON FUNCTION lazyrep_internal.set_bypassrls TO pg_database_owner;
+-- The roles with REPLICATION. The server's own attribute would let them use the slots of one server.
+CREATE TABLE IF NOT EXISTS lazyrep_internal.replication_roles (role_id oid NOT NULL);
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.store_replication(role_id regrole, is_granted boolean) RETURNS void
+LANGUAGE sql AS $$
+    DELETE FROM lazyrep_internal.replication_roles r WHERE r.role_id = $1;
+    INSERT INTO lazyrep_internal.replication_roles SELECT $1 WHERE is_granted
+$$;
+
+CREATE OR REPLACE FUNCTION lazyrep_internal.set_replication(role_name name, is_granted boolean) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    -- It refuses a reserved role, and writes the catalog row by which capture_shared_objects notices a change.
+    PERFORM lazyrep_internal.set_bypassrls(
+        role_name, (SELECT rolbypassrls FROM pg_authid WHERE oid = quote_ident(role_name)::regrole));
+    PERFORM lazyrep_internal.store_replication(quote_ident(role_name)::regrole, is_granted);
+END $$;
+
+REVOKE ALL ON FUNCTION lazyrep_internal.set_bypassrls, lazyrep_internal.set_replication FROM PUBLIC;
+GRANT EXECUTE ON FUNCTION lazyrep_internal.set_bypassrls, lazyrep_internal.set_replication TO pg_database_owner;
 
 -- A session identifies its role by a key, which is the same on every replica and is never reused. A
 -- role that was not created through the log has its first name as its key.
@@ -88,7 +106,8 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.encode_connection_limits() RETURNS v
 LANGUAGE sql AS 'UPDATE pg_authid SET rolconnlimit = -2 - least(rolconnlimit, 2147483646) WHERE rolconnlimit >= 0';
 
 CREATE OR REPLACE VIEW pg_catalog.pg_roles AS
-SELECT rolname, rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, rolreplication,
+SELECT rolname, rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin,
+    rolreplication OR oid IN (TABLE lazyrep_internal.replication_roles) AS rolreplication,
     CASE WHEN rolconnlimit < -1 THEN -2 - rolconnlimit ELSE rolconnlimit END AS rolconnlimit,
     '********'::text AS rolpassword, rolvaliduntil, rolbypassrls, setconfig AS rolconfig, oid
 FROM pg_authid LEFT JOIN pg_db_role_setting ON oid = setrole AND setdatabase = 0;
@@ -145,7 +164,11 @@ WHERE objoid >= 16384
 UNION ALL
 SELECT 6, concat_ws(' ', datname, datdba, datconnlimit, datistemplate, datallowconn), NULL, NULL,
     NULL, NULL, NULL, NULL
-FROM this_database;
+FROM this_database
+UNION ALL
+SELECT 7, oid::text, NULL, call_prefix || 'true)', call_prefix || 'false)', NULL, NULL, NULL
+FROM pg_authid JOIN lazyrep_internal.replication_roles ON role_id = oid,
+    format('SELECT lazyrep_internal.store_replication(%L, ', oid::regrole) call_prefix;
 
 -- The state at the applied version. The applier maintains it.
 CREATE TABLE IF NOT EXISTS lazyrep_internal.applied_shared_objects (objects jsonb NOT NULL);

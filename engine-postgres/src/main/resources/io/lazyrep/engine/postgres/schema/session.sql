@@ -278,7 +278,8 @@ BEGIN
            (SELECT string_agg('$' || n, ', ') FROM generate_series(1, p.pronargs) AS n) AS parameters
     FROM (VALUES
       ('{lo_creat,lo_create,lo_from_bytea}'::name[],
-       'large objects are not replicated', 'Use a bytea column.')
+       'large objects are not replicated', 'Use a bytea column.'),
+      ('{pg_logical_emit_message}', 'the change stream has no logical messages', 'Insert into a published table.')
     ) AS refusal (names, message, hint)
     CROSS JOIN unnest(refusal.names) AS original (name)
     JOIN pg_proc p ON p.proname IN (original.name, 'lazyrep_' || original.name) AND p.oid < 10000
