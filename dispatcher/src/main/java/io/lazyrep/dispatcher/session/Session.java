@@ -64,6 +64,7 @@ final class Session implements Pipeline.Owner {
 
   private boolean hasSyntaxError;
   private Cancellable limitCheck = () -> {};
+  private Cancellable loginTurn = () -> {};
   private Cancellable batchTimer = () -> {};
   private boolean isAdmitted;
   private boolean hasStarted;
@@ -125,11 +126,15 @@ final class Session implements Pipeline.Owner {
   void start(String user, boolean hasConnectionLimit) {
     startupSettings.forEach(context::checkSetting);
     if (!hasConnectionLimit) {
-      reportParameters();
+      enqueueLogin();
       return;
     }
     server.sessions.put(cancelKey.processId(), monitor);
-    limitCheck = ConnectionLimitCheck.checkLimit(server, connection, user, this::reportParameters);
+    limitCheck = ConnectionLimitCheck.checkLimit(server, connection, user, this::enqueueLogin);
+  }
+
+  private void enqueueLogin() {
+    loginTurn = server.logins.enqueue(context.getGuard().wrapCallback(this::reportParameters));
   }
 
   /** Has an engine validate the startup parameters and report the initial ones. */
@@ -147,6 +152,7 @@ final class Session implements Pipeline.Owner {
     pipeline.commit(
         () -> {
           hasStarted = true;
+          loginTurn.cancel();
           server.sessions.put(cancelKey.processId(), monitor);
           context.adoptDefaults();
           context.getParameters().writeChanges(output.getBuffer());
@@ -246,6 +252,7 @@ final class Session implements Pipeline.Owner {
 
   void release() {
     limitCheck.cancel();
+    loginTurn.cancel();
     batchTimer.cancel();
     server.sessions.remove(cancelKey.processId());
     server.registry.unregister(cancelKey);

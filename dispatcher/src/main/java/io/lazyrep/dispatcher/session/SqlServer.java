@@ -31,6 +31,7 @@ public final class SqlServer {
   final StatusView.Source statusSource;
   final StatementGrouper groups;
   final VerifierCache verifiers;
+  final LoginQueue logins;
   final NotificationHub notifications;
   final StatementCache statements = new StatementCache();
   final int maxMessageBytes;
@@ -64,6 +65,7 @@ public final class SqlServer {
     this.registry = registry;
     groups = new StatementGrouper(cluster);
     verifiers = new VerifierCache(cluster.replicas(), cluster.versions(), cluster.barriers());
+    logins = new LoginQueue(cluster.scheduler());
     notifications = new NotificationHub(cluster.certifier());
     maxMessageBytes = config.get(DispatcherSettings.MAX_MESSAGE_BYTES);
     authenticationTimeout = config.get(DispatcherSettings.AUTHENTICATION_TIMEOUT);

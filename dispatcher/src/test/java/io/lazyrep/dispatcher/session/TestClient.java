@@ -53,6 +53,12 @@ final class TestClient implements ClientSocket {
   }
 
   String logIn(Map<String, String> parameters, String password) {
+    authenticate(parameters, password);
+    return awaitReady();
+  }
+
+  /** Sends the last message of a login. */
+  void authenticate(Map<String, String> parameters, String password) {
     String clientFirst = "n=,r=nonce";
     String serverFirst = requestChallenge(parameters, clientFirst);
     String[] fields = serverFirst.split(",", -1);
@@ -80,7 +86,6 @@ final class TestClient implements ClientSocket {
             body.writeCharSequence(
                 clientFinal + ",p=" + Base64.getEncoder().encodeToString(proof),
                 StandardCharsets.US_ASCII));
-    return awaitReady();
   }
 
   /** Returns the server's first SCRAM message. */
