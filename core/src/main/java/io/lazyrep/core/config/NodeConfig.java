@@ -31,8 +31,8 @@ public record NodeConfig(
     return new NodeConfig(id, role, host, port, httpPort, sqlPort, dataDirectory, newZone);
   }
 
-  /** Whether both nodes have a zone, and these differ. */
-  public boolean isInOtherZoneThan(NodeConfig other) {
-    return !zone.isEmpty() && !other.zone.isEmpty() && !zone.equals(other.zone);
+  /** False if either zone is empty. */
+  public boolean isOutsideZone(String otherZone) {
+    return !zone.isEmpty() && !otherZone.isEmpty() && !zone.equals(otherZone);
   }
 }

@@ -180,4 +180,7 @@ public sealed interface ReplicaRequest {
    * applies in its largest batches. A new link is not deferred.
    */
   record Defer(boolean isDeferred) implements ReplicaRequest {}
+
+  /** The reply is a Pong, unless the replica's engine does not respond. */
+  record Ping(long requestId) implements ReplicaRequest {}
 }

@@ -156,4 +156,7 @@ public sealed interface ReplicaResponse {
 
   /** The replica could not serve a request that has a {@code requestId}. Another replica may. */
   record Unavailable(long requestId) implements ReplicaResponse {}
+
+  /** The reply to Ping. */
+  record Pong(long requestId) implements ReplicaResponse {}
 }

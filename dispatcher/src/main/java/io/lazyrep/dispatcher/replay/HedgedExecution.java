@@ -1,5 +1,6 @@
 package io.lazyrep.dispatcher.replay;
 
+import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Outcome;
@@ -34,6 +35,14 @@ public final class HedgedExecution implements Attempt.Listener {
 
   /** The older attempt is given up only if its head start is this small a part of their overlap. */
   private static final int HEDGE_TO_HEAD_START_RATIO = 4;
+
+  /** A replica is slow if a ping takes this many times the age at which attempts are resent. */
+  private static final int SLOW_ROUND_TRIP_FACTOR = 2;
+
+  /** Only short and small statements warm another replica. */
+  private static final long MAX_MIRROR_NANOS = 10_000_000;
+
+  private static final int MAX_MIRROR_BYTES = 8192;
 
   private static final long NANOS_PER_BYTE = 50;
   private static final int MAX_DELAY_DOUBLINGS = 8;
@@ -158,6 +167,9 @@ public final class HedgedExecution implements Attempt.Listener {
             && !hasEndedLongHedge
             && usualNanos > 0
             && ageNanos > policy.getDelayNanos(usualNanos);
+    if (isBehind || isSilent || isSlow) {
+      replica.probeRoundTrips(SLOW_ROUND_TRIP_FACTOR * policy.getDelayNanos(0));
+    }
     // A session with object ids keeps its replica, which will abort an idle transaction for it.
     if (!finish
         && older == null
@@ -278,7 +290,7 @@ public final class HedgedExecution implements Attempt.Listener {
     if (candidate == null
         || (older != null && candidate == older.getReplica())
         || candidate.getOverdueNanos(nowNanos) > 0
-        || candidate.getAppliedVersion() < requiredVersion) {
+        || !canCatchUp(candidate, nowNanos)) {
       return;
     }
     if (needsNoPermit || cluster.replicas().getResendPolicy().tryAcquirePermit()) {
@@ -288,6 +300,17 @@ public final class HedgedExecution implements Attempt.Listener {
       older = newer;
       launch(candidate);
     }
+  }
+
+  /**
+   * Whether {@code candidate} has the required version, or would apply it in less than half of the
+   * time that the attempt has waited. An idle replica applies on demand.
+   */
+  private boolean canCatchUp(ReplicaConnection candidate, long nowNanos) {
+    return candidate.getAppliedVersion() >= requiredVersion
+        || (newer != null
+            && candidate.estimateApplyNanos(requiredVersion)
+                < (nowNanos - newer.getSentNanos()) / 2);
   }
 
   private void updateRequiredVersion() {
@@ -349,6 +372,28 @@ public final class HedgedExecution implements Attempt.Listener {
         finish,
         transaction.getPlacement().prepareRun(replica, transaction.hasStarted()),
         this);
+    if (cluster.replicas().getWarmer().needsMirror(replica) && canMirror(start)) {
+      cluster.replicas().getWarmer().sendMirror(start, batch.getOperations(), finish);
+    }
+  }
+
+  /** Whether one more execution, on any replica, is cheap and has no effect. */
+  private boolean canMirror(TransactionStart start) {
+    ParsedStatement statement = batch.findOnlyExecution();
+    Analysis analysis = statement == null ? null : session.getAnalyses().findAnalysis(statement);
+    return analysis != null
+        && analysis.isDiscardable()
+        && (analysis.isPlainRead() || cluster.leases().getHomeId().isEmpty())
+        && home == null
+        && resendCount == 0
+        && start.mode() == TransactionStart.Mode.NORMAL
+        && !start.isReadCommitted()
+        && !start.isPinned()
+        && !batch.locksRows()
+        && session.getSetting(TrackedSetting.REPLICA).isEmpty()
+        && batch.getByteCount() <= MAX_MIRROR_BYTES
+        && getUsualNanos() > 0
+        && getUsualNanos() <= MAX_MIRROR_NANOS;
   }
 
   private void declareWinner(Attempt winner) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Keeps the transactions of one event loop on as few replicas as the load needs, because only a
@@ -45,8 +46,13 @@ final class ActiveSet {
 
   private static final int ACTIVE_PER_STANDBY = 4;
 
-  /** {@code hostRank} counts the replicas of the same host that precede it in the configuration. */
-  record Member(ReplicaConnection connection, int hostRank) {}
+  /**
+   * A replica of the configuration.
+   *
+   * @param hostRank counts the replicas of the same host that precede it in the configuration
+   * @param isRemote whether it is in another zone than the dispatcher
+   */
+  record Member(ReplicaConnection connection, int hostRank, boolean isRemote) {}
 
   /** In the order of preference. */
   private List<Member> members = List.of();
@@ -55,7 +61,10 @@ final class ActiveSet {
   private int overloadedUpdateCount;
   private int underloadedUpdateCount;
 
-  void setMembers(List<NodeConfig> replicas, Function<String, ReplicaConnection> connectionById) {
+  void setMembers(
+      List<NodeConfig> replicas,
+      Predicate<NodeConfig> isRemote,
+      Function<String, ReplicaConnection> connectionById) {
     Map<String, Integer> countsByHost = new HashMap<>();
     members =
         replicas.stream()
@@ -63,8 +72,9 @@ final class ActiveSet {
                 replica ->
                     new Member(
                         connectionById.apply(replica.id()),
-                        countsByHost.merge(replica.host(), 1, Integer::sum) - 1))
-            .sorted(Comparator.comparingInt(Member::hostRank))
+                        countsByHost.merge(replica.host(), 1, Integer::sum) - 1,
+                        isRemote.test(replica)))
+            .sorted(Comparator.comparing(Member::isRemote).thenComparingInt(Member::hostRank))
             .toList();
   }
 
@@ -103,7 +113,13 @@ final class ActiveSet {
   }
 
   private static int countMinActive(List<Member> candidates) {
-    long hostCount = candidates.stream().filter(member -> member.hostRank() == 0).count();
+    // Other zones count only once the dispatcher's own has no candidate.
+    long hostCount =
+        candidates.stream()
+            .filter(
+                member ->
+                    member.hostRank() == 0 && member.isRemote() == candidates.get(0).isRemote())
+            .count();
     return (int) Math.max(1, Math.min(MIN_CURRENT_COUNT, hostCount));
   }
 

@@ -57,6 +57,9 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   /** The expected wait on a replica that cannot reach the certifiers. */
   private static final long PARTITION_WAIT_NANOS = 5_000_000_000L;
 
+  /** The expected wait on a replica that is slow, or that has returned and is still cold. */
+  private static final long AVOIDED_WAIT_NANOS = 15_000_000;
+
   private static final long MAX_HEALTHY_OVERDUE_NANOS = 50_000_000;
   private static final long MAX_HEALTHY_LAG_NANOS = 250_000_000;
 
@@ -69,6 +72,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private final Long2ObjectOpenHashMap<Attempt> attempts = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectOpenHashMap<Consumer<ReplicaResponse>> lookups =
       new Long2ObjectOpenHashMap<>();
+  private final SlowReplicaDetector slowDetector;
   private @Nullable Link<ReplicaRequest> link;
   private long nextId = 1;
   private boolean isServing;
@@ -78,6 +82,9 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private boolean isDeferred;
   private long expectedSilenceNanos = EXPECTED_SILENCE_NANOS;
   private boolean isReserved;
+  private boolean isWarming;
+  private long servedAttemptCount;
+  private long warmSinceNanos;
   private boolean hasOpenImage;
   private boolean hasLeaderContact;
   private long oldestSnapshotVersion = Long.MAX_VALUE;
@@ -114,6 +121,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     this.servingListener = servingListener;
     this.drains = drains;
     lastRequestNanos = scheduler.getNanoTime();
+    slowDetector = new SlowReplicaDetector(this, scheduler);
   }
 
   /** The abort of a transaction whose replica no longer answers. */
@@ -201,7 +209,30 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
 
   /** Whether it can be one of the {@link ActiveSet}. */
   boolean isUsable(long nowNanos) {
-    return isHealthy(nowNanos) && !isReserved && !isFull;
+    return isHealthy(nowNanos)
+        && !isReserved
+        && !isFull
+        && !isWarming
+        && !slowDetector.isLastinglySlow(nowNanos);
+  }
+
+  /** Has routing avoid it for as long as its round trips exceed {@code limitNanos}. */
+  public void probeRoundTrips(long limitNanos) {
+    slowDetector.startProbing(limitNanos);
+  }
+
+  boolean isWarm() {
+    return servedAttemptCount >= ReplicaWarmer.WARM_ATTEMPT_COUNT;
+  }
+
+  /** Whether this warm replica was warm already when {@code other} began to serve. */
+  boolean wasWarmBefore(ReplicaConnection other) {
+    return other.servingSinceNanos - warmSinceNanos > 0;
+  }
+
+  /** Routing avoids it while {@code warming}. See {@link ReplicaWarmer}. */
+  void setWarming(boolean warming) {
+    isWarming = warming;
   }
 
   /** Returns the mean queue length in the heartbeats since the last call. */
@@ -272,6 +303,9 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   /** The replica must be serving. {@code guard} runs each call of the attempt's listener. */
   public Attempt createAttempt(Executor guard) {
     setDeferred(false, scheduler.getNanoTime());
+    if (++servedAttemptCount == ReplicaWarmer.WARM_ATTEMPT_COUNT) {
+      warmSinceNanos = scheduler.getNanoTime();
+    }
     Attempt attempt = new Attempt(this, nextId, guard);
     attempts.put(nextId++, attempt);
     return attempt;
@@ -296,12 +330,18 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
         (inFlightCount + foreignQueueLength / 2) * SERVICE_NANOS
             + penaltyNanos
             + (isFull ? FULL_WAIT_NANOS : 0)
+            + (isWarming || slowDetector.isSlow(nowNanos) ? AVOIDED_WAIT_NANOS : 0)
             + (hasLeaderContact ? 0 : PARTITION_WAIT_NANOS)
             + getOverdueNanos(nowNanos);
     if (inFlightCount > 0) {
       waitNanos += Math.min(MAX_STALL_NANOS, (nowNanos - lastProgressNanos) / 4);
     }
     return appliedVersion < requiredVersion ? waitNanos + SERVICE_NANOS + lagNanos : waitNanos;
+  }
+
+  /** The time that it would need from now to have {@code requiredVersion}, which it lacks. */
+  public long estimateApplyNanos(long requiredVersion) {
+    return lagNanos + estimateCatchUpNanos(requiredVersion);
   }
 
   /** The time to apply the writesets up to {@code requiredVersion} that it has deferred. */
@@ -341,6 +381,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     link = null;
     isServing = false;
     keepsHome = false;
+    slowDetector.stopProbing();
   }
 
   public void send(ReplicaRequest request) {
@@ -452,6 +493,8 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
       completeLookup(verifier.requestId(), message);
     } else if (message instanceof ReplicaResponse.PermitGranted granted) {
       completeLookup(granted.requestId(), message);
+    } else if (message instanceof ReplicaResponse.Pong pong) {
+      completeLookup(pong.requestId(), message);
     } else if (message instanceof ReplicaResponse.Unavailable unavailable) {
       completeLookup(unavailable.requestId(), message);
     }
@@ -474,6 +517,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     deferredNanos = heartbeat.idleDelayNanos();
     if (!wasServing) {
       servingSinceNanos = scheduler.getNanoTime();
+      servedAttemptCount = 0;
     }
     appliedVersion = heartbeat.appliedVersion();
     if (!wasServing || appliedVersion != lastHeartbeatVersion) {

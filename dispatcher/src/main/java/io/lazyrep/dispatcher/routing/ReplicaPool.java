@@ -39,6 +39,9 @@ public final class ReplicaPool {
 
   private static final long LAZY_BIAS_NANOS = 20_000_000;
 
+  /** The round trip that another zone is assumed to add. */
+  private static final long REMOTE_BIAS_NANOS = 500_000;
+
   /** A replica that another one has overtaken gives way to a standby. */
   private static final long FALLING_BEHIND_NANOS = STANDBY_BIAS_NANOS;
 
@@ -57,6 +60,7 @@ public final class ReplicaPool {
   private final Reactor reactor;
   private final ResendPolicy resendPolicy = new ResendPolicy();
   private final ReplicaReservations reservations;
+  private final ReplicaWarmer warmer;
   private final Cancellable tickTimer;
   private final long historyId;
   private final Cancellable maintenanceTimer;
@@ -66,6 +70,7 @@ public final class ReplicaPool {
 
   private final ActiveSet activeSet = new ActiveSet();
   private boolean hasOneReplicaPerHost;
+  private String zone = "";
   private int rotation;
   private @Nullable Drains drains;
   private volatile boolean hasServingReplica;
@@ -79,6 +84,7 @@ public final class ReplicaPool {
     this.reactor = reactor;
     this.historyId = historyId;
     this.history = history;
+    warmer = new ReplicaWarmer(reactor);
     maintenanceTimer = reactor.scheduleRepeating(MAINTENANCE_INTERVAL, this::maintainLinks);
     tickTimer = reactor.scheduleRepeating(ReplicaConnection.TICK_INTERVAL, this::onTick);
   }
@@ -89,6 +95,11 @@ public final class ReplicaPool {
     tickTimer.cancel();
     connections.values().forEach(Cancellable::cancel);
     connections.keySet().forEach(ReplicaConnection::disconnect);
+  }
+
+  /** Sets the dispatcher's zone, whose replicas the next {@link #setMembers} prefers. */
+  public void setZone(String newZone) {
+    zone = newZone;
   }
 
   /** A replica that is no longer listed gets no new transaction, and its open ones finish. */
@@ -102,7 +113,8 @@ public final class ReplicaPool {
                   return member == null ? connect(id) : member;
                 })
             .toArray(ReplicaConnection[]::new);
-    activeSet.setMembers(replicas, id -> Objects.requireNonNull(find(id)));
+    activeSet.setMembers(
+        replicas, replica -> replica.isOutsideZone(zone), id -> Objects.requireNonNull(find(id)));
     hasOneReplicaPerHost =
         activeSet.getMembers().stream().allMatch(member -> member.hostRank() == 0);
     updateReservations();
@@ -121,6 +133,10 @@ public final class ReplicaPool {
 
   public ResendPolicy getResendPolicy() {
     return resendPolicy;
+  }
+
+  public ReplicaWarmer getWarmer() {
+    return warmer;
   }
 
   public List<ReplicaConnection> listServing() {
@@ -175,6 +191,7 @@ public final class ReplicaPool {
       long waitNanos =
           member.estimateWaitNanos(requiredVersion, nowNanos)
               + (member.isReserved() ? RESERVED_BIAS_NANOS : 0)
+              + (candidate.isRemote() ? REMOTE_BIAS_NANOS : 0)
               + (member.isFallingBehind(requiredVersion) ? FALLING_BEHIND_NANOS : 0);
       if (!isLong || candidate.hostRank() > 0) {
         waitNanos += getBiasNanos(member.getTier()) + member.estimateCatchUpNanos(requiredVersion);
@@ -311,6 +328,7 @@ public final class ReplicaPool {
 
   private void onReplicaServing() {
     hasServingReplica = true;
+    warmer.update(activeSet.getMembers(), reactor.getNanoTime());
     activeSet.assignTiers(reactor.getNanoTime());
   }
 
@@ -321,6 +339,7 @@ public final class ReplicaPool {
   private void onTick() {
     connections.keySet().forEach(ReplicaConnection::recordTick);
     updateReservations();
+    warmer.update(activeSet.getMembers(), reactor.getNanoTime());
     activeSet.update(reactor.getNanoTime());
   }
 

@@ -61,6 +61,7 @@ class ActiveSetSizeTest {
             .toList();
     activeSet.setMembers(
         nodes,
+        replica -> false,
         id ->
             new ReplicaConnection(
                 id, 0, scheduler, new CommitHistory(), () -> {}, Optional::empty));

@@ -12,6 +12,7 @@ import io.lazyrep.core.runtime.LinkHandler;
 import io.lazyrep.core.scope.ScopeKey;
 import io.lazyrep.core.scope.ScopeType;
 import io.lazyrep.core.simulation.SimulatedReactor;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +42,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
   final List<String> executedStatements = new ArrayList<>();
   int localCommitCount;
   boolean isEngineStalled;
+  Duration requestDelay = Duration.ZERO;
 
   boolean isFull;
   boolean reportsPlainReads;
@@ -88,6 +90,14 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
 
   @Override
   public void onMessage(Link<ReplicaResponse> source, ReplicaRequest request) {
+    if (requestDelay.isZero()) {
+      handleRequest(source, request);
+    } else {
+      reactor.schedule(requestDelay, () -> handleRequest(source, request));
+    }
+  }
+
+  private void handleRequest(Link<ReplicaResponse> source, ReplicaRequest request) {
     requests.add(request);
     if (home.handleRequest(source, request)) {
       return;
@@ -146,6 +156,8 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
               lookup.references().stream().map(table -> "public." + table.name()).toList(),
               List.of(),
               Map.of()));
+    } else if (request instanceof ReplicaRequest.Ping ping) {
+      source.send(new ReplicaResponse.Pong(ping.requestId()));
     } else if (request instanceof ReplicaRequest.AcquirePermit acquire) {
       source.send(new ReplicaResponse.PermitGranted(acquire.requestId(), 0));
     } else if (request instanceof ReplicaRequest.FetchVerifier fetch) {

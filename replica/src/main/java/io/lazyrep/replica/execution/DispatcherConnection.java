@@ -180,6 +180,10 @@ public final class DispatcherConnection
       if (!isDeferred) {
         sendHeartbeat(agent.findPeriodicHeartbeat());
       }
+    } else if (message instanceof ReplicaRequest.Ping ping) {
+      if (agent.getEngine().isResponsive()) {
+        send(new ReplicaResponse.Pong(ping.requestId()));
+      }
     } else if (!(message instanceof ReplicaRequest.KeepAlive)) {
       throw new IllegalStateException("unhandled request " + message.getClass());
     }
