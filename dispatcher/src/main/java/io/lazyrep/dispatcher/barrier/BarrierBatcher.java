@@ -116,6 +116,12 @@ public final class BarrierBatcher {
    * timeout}.
    */
   public Cancellable awaitWithin(Duration timeout, Runnable callback, Runnable timeoutCallback) {
+    return awaitWithin(false, timeout, callback, timeoutCallback);
+  }
+
+  /** For {@code isPaced}, see {@link #await(boolean, Runnable, Runnable)}. */
+  public Cancellable awaitWithin(
+      boolean isPaced, Duration timeout, Runnable callback, Runnable timeoutCallback) {
     List<Cancellable> waits = new ArrayList<>(2);
     Cancellable both = () -> waits.forEach(Cancellable::cancel);
     waits.add(
@@ -127,6 +133,8 @@ public final class BarrierBatcher {
             }));
     waits.add(
         await(
+            isPaced,
+            null,
             () -> {
               both.cancel();
               callback.run();

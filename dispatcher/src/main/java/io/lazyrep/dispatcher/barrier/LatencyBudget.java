@@ -14,7 +14,7 @@ public final class LatencyBudget {
   static final long MAX_ENTRY_INTERVAL_NANOS = 4_000_000;
 
   /** The share of each of the two kinds of waits. */
-  private static final double WAIT_SHARE = 0.1;
+  private static final double WAIT_SHARE = 0.4;
 
   private static final int UNPACED_BATCH_COUNT = 4;
 

@@ -234,6 +234,7 @@ final class Preconditions implements BatchWaits {
         cluster
             .barriers()
             .awaitWithin(
+                !attempt.isUnderLease() && !lease.needsHome() && !hasPossibleWaiters(),
                 Duration.ofNanos(cluster.timeouts().startNanos()),
                 () -> {
                   hasBarrier = true;

@@ -18,11 +18,11 @@ class LatencyBudgetTest {
   }
 
   @Test
-  void meanWaitsAreATenthOfTheLatencyThatEarnsBudget() {
-    // Of 8 clients, 4 earn budget: a mean wait of 0.1 * 2.5 ms, and an interval of twice as much.
-    runWindow(8, 5 * MILLISECOND, 5, 100_000);
-    assertThat(budget.allotRoundInterval()).isEqualTo(MILLISECOND / 2);
-    assertThat(budget.allotEntryInterval()).isEqualTo(5 * MILLISECOND / 2);
+  void meanWaitsAreAShareOfTheLatencyThatEarnsBudget() {
+    // Of 8 clients, 4 earn budget: a mean wait of 0.4 * 0.5 ms, and an interval of twice as much.
+    runWindow(8, MILLISECOND, 5, 100_000);
+    assertThat(budget.allotRoundInterval()).isEqualTo(400_000);
+    assertThat(budget.allotEntryInterval()).isEqualTo(2 * MILLISECOND);
   }
 
   @Test
