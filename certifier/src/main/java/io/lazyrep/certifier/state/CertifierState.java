@@ -9,6 +9,7 @@ import io.lazyrep.core.certification.message.HeldLock;
 import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.certification.message.SequenceCaches;
 import io.lazyrep.core.certification.message.SequenceDefinition;
+import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.certification.message.SkippedVersions;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.certification.message.Verdict.Aborted;
@@ -161,8 +162,16 @@ public final class CertifierState {
     } else if (command instanceof Command.ReserveBlock block) {
       return new CommandResult.Value(counters.reserveBlock(block));
     } else if (command instanceof Command.DrawValues draw) {
+      return counters.runUnlessReserved(draw.sequence().counterName(), () -> drawValues(draw, 0));
+    } else if (command instanceof Command.DrawExclusiveValues exclusive) {
+      String name = exclusive.draw().sequence().counterName();
       return counters.runUnlessReserved(
-          draw.sequence().counterName(), () -> counters.drawValues(draw, position.version()));
+          name,
+          () -> {
+            var grant = drawValues(exclusive.draw(), exclusive.replacedChangeNumber());
+            counters.recordExclusiveGrant(name, grant);
+            return grant;
+          });
     } else if (command instanceof Command.SetValue set) {
       CommandResult.Position newPosition = counters.setValue(set);
       if (newPosition.hasCaches()) {
@@ -279,6 +288,19 @@ public final class CertifierState {
       commitWriteset(SequenceCaches.createInvalidation(position.version(), command.table(), key));
     }
     return newPosition;
+  }
+
+  private CommandResult.Grant drawValues(Command.DrawValues draw, long replacedChangeNumber) {
+    if (counters.endExclusiveGrant(draw.sequence().counterName(), replacedChangeNumber)) {
+      commitWriteset(SequenceCaches.createInvalidation(position.version()));
+    }
+    return counters.drawValues(draw, position.version());
+  }
+
+  /** Whether a session other than {@code ignoredHolder} holds a mode that blocks {@code lock}. */
+  public boolean isLockBlocked(Command.Lock lock, SessionId ignoredHolder) {
+    return locks.isBlocked(
+        new LockTable.Grant(lock.name(), lock.session(), lock.shared()), ignoredHolder);
   }
 
   private CommandResult createResult(Verdict verdict) {

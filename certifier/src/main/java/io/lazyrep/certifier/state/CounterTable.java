@@ -48,6 +48,8 @@ final class CounterTable {
     /** Set from {@link Command.ResumeCounters} until the next change of the position. */
     IS_RESUMED("resumed:"),
     HAS_CACHES("cached:"),
+    /** The change number of the last draw, if that was a {@link Command.DrawExclusiveValues}. */
+    EXCLUSIVE_CHANGE_NUMBER("exclusive:"),
     /** The change number of a {@link Command.ReserveCounter}, while its reservation lasts. */
     RESERVATION_NUMBER("reservation:"),
     RESERVATION_TIMEOUT_MILLIS("reservation timeout:"),
@@ -190,6 +192,22 @@ final class CounterTable {
         position,
         previous != null && !previous.session().equals(draw.session()),
         previous != null && previous.committedVersion() == committedVersion);
+  }
+
+  /**
+   * Precedes a draw, and returns whether that needs an invalidation of the replicas' caches.
+   *
+   * @param replacedChangeNumber that of the exclusive grant which its own holder replaces, or 0
+   */
+  boolean endExclusiveGrant(String name, long replacedChangeNumber) {
+    Long changeNumber = fields.remove(Field.EXCLUSIVE_CHANGE_NUMBER.prefix + name);
+    return changeNumber != null && changeNumber != replacedChangeNumber;
+  }
+
+  void recordExclusiveGrant(String name, CommandResult.Grant grant) {
+    if (grant.count() > 0) {
+      setField(Field.EXCLUSIVE_CHANGE_NUMBER, name, grant.changeNumber());
+    }
   }
 
   void returnValues(Command.ReturnValues command) {

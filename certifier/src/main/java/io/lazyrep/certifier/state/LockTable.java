@@ -95,6 +95,10 @@ final class LockTable {
     return lastRequestIds.keySet();
   }
 
+  boolean isBlocked(Grant request, SessionId ignoredHolder) {
+    return streamBlockers(request).anyMatch(holder -> !holder.equals(ignoredHolder));
+  }
+
   boolean isGranted(Grant grant) {
     return clientIdsByGrant.containsKey(grant);
   }

@@ -172,6 +172,7 @@ public final class H2Engine implements Engine {
       byteCount += writeset.changes().length;
       changesSchema |= writeset.changesSchema();
     }
+    services.sequences().invalidateCaches(batch);
     int generation = startCount;
     DatabaseState previous = getState();
     Executor executor =

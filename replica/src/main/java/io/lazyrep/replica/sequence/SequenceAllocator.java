@@ -28,6 +28,11 @@ import org.jspecify.annotations.Nullable;
  * While several sessions draw concurrently the counter is busy, and the replica caches twice the
  * values that it took from its previous cache. A cache serves only the transactions that began
  * before it was requested, so their values follow those of all transactions that had ended by then.
+ *
+ * <p>A replica that has been the only user of a busy counter gets an <em>exclusive</em> cache,
+ * which serves later transactions too. The certifier invalidates it with the next draw of anyone
+ * else, and so before that transaction ends. See {@link SequenceCaches} and
+ * journal/locking-speed.md.
  */
 public final class SequenceAllocator {
   /** Limits how far a cached value can lag behind those of other replicas. */
@@ -36,7 +41,11 @@ public final class SequenceAllocator {
   /** A return of values only avoids a gap, so a transaction does not wait longer for it. */
   private static final Duration RETURN_TIMEOUT = Duration.ofSeconds(1);
 
+  /** Every transaction waits for an invalidation, so a counter causes at most one in this time. */
+  static final Duration EXCLUSIVE_AFTER = Duration.ofSeconds(1);
+
   private static final long MAX_CACHED_COUNT = 1024;
+  private static final long EXCLUSIVE_CACHE_NUMBER = Long.MAX_VALUE;
   private static final int BUSY_SCORE = 4;
   private static final int MAX_SCORE = 6;
   private static final int MAX_COUNTER_COUNT = 10_000;
@@ -69,8 +78,17 @@ public final class SequenceAllocator {
     boolean hasSeveralSessions;
     @Nullable SequenceLease cache;
     long cacheExpiryNanos;
+
+    /** {@link #EXCLUSIVE_CACHE_NUMBER} for an exclusive one. */
     long cacheNumber;
+
     long requestedCacheNumber;
+
+    /** That of the last grant to this replica. */
+    long changeNumber;
+
+    /** Since when the counter has been in use, and only on this replica. */
+    long soleUseStartNanos;
 
     /** The {@code invalidationCount} when the cache was requested. */
     long cacheGeneration;
@@ -83,6 +101,10 @@ public final class SequenceAllocator {
 
     /** The values of the next cache for which no request waits. */
     long unclaimedCount;
+
+    Counter(long nowNanos) {
+      soleUseStartNanos = nowNanos;
+    }
   }
 
   private final Scheduler scheduler;
@@ -190,16 +212,21 @@ public final class SequenceAllocator {
       request.callback().accept(cached);
       return;
     }
-    Counter counter = counters.get(sequence.counterName(), name -> new Counter());
+    Counter counter =
+        counters.get(sequence.counterName(), name -> new Counter(scheduler.getNanoTime()));
     if (isIdle(counter)) {
       counter.score = 0;
       counter.demandCount = 0;
+      counter.soleUseStartNanos = scheduler.getNanoTime();
     }
     recordUse(counter, request.session());
     if (counter.score < BUSY_SCORE || sequence.cycles()) {
       leaseUncached(counter, request);
     } else if (counter.waiters == null) {
       fetchCache(counter, request);
+    } else if (counter.requestedCacheNumber == EXCLUSIVE_CACHE_NUMBER) {
+      // An uncached draw would invalidate that cache.
+      counter.waiters.add(request);
     } else if (request.count() <= counter.unclaimedCount
         && request.minCacheNumber() <= counter.requestedCacheNumber) {
       counter.unclaimedCount -= request.count();
@@ -267,6 +294,7 @@ public final class SequenceAllocator {
         result -> {
           CommandResult.Grant grant = (CommandResult.Grant) result;
           updateScore(counter, grant);
+          recordGrant(counter, grant);
           request.callback().accept(grant.count() == 0 ? null : createLease(request, grant));
         });
   }
@@ -278,15 +306,20 @@ public final class SequenceAllocator {
     counter.demandCount = 0;
     counter.unclaimedCount = cachedCount;
     long generation = invalidationCount;
-    counter.requestedCacheNumber = nextCacheNumber++;
+    boolean isExclusive =
+        scheduler.getNanoTime() - counter.soleUseStartNanos >= EXCLUSIVE_AFTER.toNanos();
+    counter.requestedCacheNumber = isExclusive ? EXCLUSIVE_CACHE_NUMBER : nextCacheNumber++;
+    Command.DrawValues draw =
+        new Command.DrawValues(
+            request.sequence(), request.count() + cachedCount, true, request.session());
     long expiryNanos = scheduler.getNanoTime() + CACHE_LIFETIME.toNanos();
     reservations.submitWhenUnreserved(
         request.sequence().counterName(),
-        new Command.DrawValues(
-            request.sequence(), request.count() + cachedCount, true, request.session()),
+        isExclusive ? new Command.DrawExclusiveValues(draw, counter.changeNumber) : draw,
         result -> {
           CommandResult.Grant grant = (CommandResult.Grant) result;
           updateScore(counter, grant);
+          recordGrant(counter, grant);
           SequenceLease cache = createLease(request, grant);
           SequenceLease lease = cache.splitOff(request.count());
           counter.waiters = null;
@@ -295,7 +328,11 @@ public final class SequenceAllocator {
           counter.cacheExpiryNanos = expiryNanos;
           counter.cacheGeneration = generation;
           request.callback().accept(grant.count() == 0 ? null : lease);
-          serveWaiters(counter, waiters);
+          if (isExclusive) {
+            waiters.forEach(this::lease);
+          } else {
+            serveWaiters(counter, waiters);
+          }
         });
   }
 
@@ -340,6 +377,13 @@ public final class SequenceAllocator {
       counter.score = Math.max(counter.score - 1, 0);
     }
     counter.hasSeveralSessions = false;
+  }
+
+  private void recordGrant(Counter counter, CommandResult.Grant grant) {
+    if (grant.changeNumber() != counter.changeNumber + 1) {
+      counter.soleUseStartNanos = scheduler.getNanoTime();
+    }
+    counter.changeNumber = grant.changeNumber();
   }
 
   private void recordUse(Counter counter, SessionId session) {

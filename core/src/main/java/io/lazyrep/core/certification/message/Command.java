@@ -117,6 +117,15 @@ public sealed interface Command {
   record DrawValues(SequenceDefinition sequence, long count, boolean isCached, SessionId session)
       implements Command {}
 
+  /**
+   * As {@code draw}. The next draw of the counter then invalidates the {@link SequenceCaches},
+   * unless it is such a command that replaces this grant.
+   *
+   * @param replacedChangeNumber that of the last grant that the sender has received
+   */
+  @Tag(0x5e30)
+  record DrawExclusiveValues(DrawValues draw, long replacedChangeNumber) implements Command {}
+
   /** Shortens the grant with {@code changeNumber}, unless the counter has changed since. */
   @Tag(0x5e02)
   record ReturnValues(String counterName, long changeNumber, long lastUsedValue)
