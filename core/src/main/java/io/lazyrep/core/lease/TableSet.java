@@ -1,9 +1,12 @@
 package io.lazyrep.core.lease;
 
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * An immutable set of tables, named as in {@code TableAccess}.
@@ -22,11 +25,7 @@ public record TableSet(List<String> names) {
   }
 
   public static TableSet copyOf(Collection<String> names) {
-    return collectNames(names.stream());
-  }
-
-  private static TableSet collectNames(Stream<String> names) {
-    return new TableSet(names.distinct().sorted().toList());
+    return new TableSet(List.copyOf(names.size() <= 1 ? names : new TreeSet<>(names)));
   }
 
   public boolean isEmpty() {
@@ -49,17 +48,23 @@ public record TableSet(List<String> names) {
     if (isEmpty() || other.isEmpty()) {
       return false;
     }
-    return isAll() || other.isAll() || names.stream().anyMatch(other.names::contains);
+    return isAll() || other.isAll() || !Collections.disjoint(names, other.names);
   }
 
   /** Keeps the names of both sets, also beside {@link #ALL_NAME}. */
   public TableSet union(TableSet other) {
-    return names.containsAll(other.names)
-        ? this
-        : collectNames(Stream.concat(names.stream(), other.names.stream()));
+    if (names.containsAll(other.names)) {
+      return this;
+    } else if (other.names.containsAll(names)) {
+      return other;
+    }
+    Set<String> allNames = new TreeSet<>(names);
+    allNames.addAll(other.names);
+    return new TableSet(List.copyOf(allNames));
   }
 
   public TableSet filter(Predicate<String> predicate) {
-    return new TableSet(names.stream().filter(predicate).toList());
+    List<String> kept = new ArrayList<>(names);
+    return kept.removeIf(predicate.negate()) ? new TableSet(List.copyOf(kept)) : this;
   }
 }

@@ -394,7 +394,10 @@ public final class LeasePlacement implements HomePlacement {
     current = BatchPlan.EMPTY;
     added = BatchPlan.EMPTY;
     indirectLocks.forgetBatch();
-    dependencies.recordBatchEnd();
+    dependencies.recordBatchEnd(
+        !transaction.runsAtReadCommitted()
+            && transaction.hasStarted()
+            && !transaction.getAttempt().hasFailedRun());
     if (finish) {
       release();
     } else {

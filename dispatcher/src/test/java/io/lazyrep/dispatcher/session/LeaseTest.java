@@ -7,6 +7,7 @@ import io.lazyrep.core.execution.Outcome.LeaseRefused.Reason;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.lease.HomeRequest;
 import io.lazyrep.core.lease.Lease;
+import io.lazyrep.core.lease.RowDependencies;
 import io.lazyrep.core.lease.TableSet;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +23,7 @@ class LeaseTest {
   private static final String BEGIN_READ_COMMITTED = "BEGIN ISOLATION LEVEL READ COMMITTED";
   private static final String LOCK_SEAT = "SELECT seats FOR UPDATE";
   private static final String UNREPEATABLE_WRITE = "UPDATE seats; SELECT large";
+  private static final String UPDATE_ORDER = "UPDATE orders SET paid = true WHERE id = ";
   private static final TableSet SEATS = TableSet.of("public.seats");
 
   private final SimulatedCluster cluster =
@@ -425,6 +427,41 @@ class LeaseTest {
 
     assertThat(getLastHomeRequest().isBrief()).isEqualTo(expected);
     assertThat(getLastHomeRequest().hasBusyTable()).isFalse();
+  }
+
+  @Test
+  void makesAStatementAtHomeWaitOnlyForTheCommitsOfItsOwnRows() {
+    client.query(BEGIN_READ_COMMITTED);
+    client.query(UPDATE_ORDER + 1);
+    assertThat(getLastHomeRequest().dependencies().isEmpty()).as("after a barrier").isTrue();
+
+    client.query(UPDATE_ORDER + 2);
+    RowDependencies secondOrder = getLastHomeRequest().dependencies();
+    assertThat(secondOrder.tables()).isEqualTo(TableSet.NONE);
+    assertThat(secondOrder.scopes()).hasSize(1);
+
+    client.query("SELECT orders");
+    assertThat(getLastHomeRequest().dependencies().tables().names()).contains("public.orders");
+
+    client.query("COMMIT");
+    assertThat(getLastHomeRequest().dependencies().tables()).isEqualTo(TableSet.NONE);
+    assertThat(getLastHomeRequest().dependencies().scopes())
+        .as("the rows that a deferred constraint can read")
+        .hasSize(2)
+        .containsAll(secondOrder.scopes());
+  }
+
+  @Test
+  void makesAWriteOnAFixedSnapshotWaitForNoCommit() {
+    client.query("BEGIN");
+    client.query(LOCK_SEAT);
+    assertThat(getLastHomeRequest().dependencies().tables()).isEqualTo(SEATS);
+
+    client.query("UPDATE seats");
+    assertThat(getLastHomeRequest().dependencies().isEmpty()).isTrue();
+
+    client.query(LOCK_SEAT + " NOWAIT");
+    assertThat(getLastHomeRequest().dependencies().tables()).isEqualTo(SEATS);
   }
 
   private void leaseSeats() {
