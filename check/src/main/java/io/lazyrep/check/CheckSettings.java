@@ -42,7 +42,7 @@ public final class CheckSettings {
       names = "--models",
       split = ",",
       paramLabel = "NAME",
-      description = "${COMPLETION-CANDIDATES}. Default: all but migrations and bulk.")
+      description = "${COMPLETION-CANDIDATES}. Default: all but cached-rows, migrations and bulk.")
   public List<ModelKind> models =
       new ArrayList<>(Stream.of(ModelKind.values()).filter(ModelKind::isDefault).toList());
 

@@ -5,6 +5,7 @@ import io.lazyrep.core.admin.StatusView;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
+import io.lazyrep.core.scope.RowDecoder;
 import io.lazyrep.dispatcher.config.DispatcherSettings;
 import io.lazyrep.dispatcher.model.DispatcherMetrics;
 import io.lazyrep.dispatcher.session.ActivityService;
@@ -51,7 +52,7 @@ public final class Dispatcher implements RunningNode {
   private final SessionRegistry registry;
   private final Channel serverChannel;
 
-  private Dispatcher(NodeContext context, StatusView.Source statusSource) {
+  private Dispatcher(NodeContext context, StatusView.Source statusSource, RowDecoder rowDecoder) {
     ClusterConfig config = context.cluster();
     registry =
         new SessionRegistry(
@@ -74,6 +75,7 @@ public final class Dispatcher implements RunningNode {
             registry,
             new DispatcherMetrics(context.metrics()),
             statusSource,
+            rowDecoder,
             barrierFeeds);
     for (int number = 1; number <= getLoopCount(config); number++) {
       NettyReactor reactor = context.transport().createReactor("dispatcher-loop-" + number);
@@ -93,8 +95,9 @@ public final class Dispatcher implements RunningNode {
             new Acceptor(loops, tls, config.get(TlsSettings.REQUIRED)));
   }
 
-  public static RunningNode start(NodeContext context, StatusView.Source statusSource) {
-    return new Dispatcher(context, statusSource);
+  public static RunningNode start(
+      NodeContext context, StatusView.Source statusSource, RowDecoder rowDecoder) {
+    return new Dispatcher(context, statusSource, rowDecoder);
   }
 
   @Override

@@ -6,11 +6,13 @@ import io.lazyrep.core.certification.client.RemoteCertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.core.runtime.Reactor;
+import io.lazyrep.core.scope.RowDecoder;
 import io.lazyrep.dispatcher.barrier.BarrierFeed;
 import io.lazyrep.dispatcher.config.DispatcherSettings;
 import io.lazyrep.dispatcher.freshness.ResultCache;
 import io.lazyrep.dispatcher.group.StatementGrouper;
 import io.lazyrep.dispatcher.model.DispatcherMetrics;
+import io.lazyrep.dispatcher.rowcache.RowCache;
 import io.lazyrep.dispatcher.session.ActivityService;
 import io.lazyrep.dispatcher.session.SessionRegistry;
 import io.lazyrep.dispatcher.session.SqlServer;
@@ -41,6 +43,8 @@ final class DispatcherLoop {
     private final @Nullable SharedBarrierFeeds barrierFeeds;
     private @Nullable ResultCache results;
     private long resultsHistoryId;
+    private final RowDecoder rowDecoder;
+    private final Map<Long, RowCache> rowCachesByHistory = new ConcurrentHashMap<>();
     private final Map<Long, AtomicReference<@Nullable StatementGrouper>> groupOwnersByHistory =
         new ConcurrentHashMap<>();
 
@@ -49,12 +53,22 @@ final class DispatcherLoop {
         SessionRegistry registry,
         DispatcherMetrics metrics,
         StatusView.Source statusSource,
+        RowDecoder rowDecoder,
         @Nullable SharedBarrierFeeds barrierFeeds) {
       this.barrierFeeds = barrierFeeds;
       this.node = node;
       this.registry = registry;
       this.metrics = metrics;
       this.statusSource = statusSource;
+      this.rowDecoder = rowDecoder;
+    }
+
+    /** A quarter of the heap's limit also leaves enough direct memory for the sockets. */
+    private RowCache getRowCache(ClusterConfig config, long historyId) {
+      long maxMegabytes = (Runtime.getRuntime().maxMemory() >> 20) / 4;
+      int sizeMegabytes = (int) Math.min(config.get(DispatcherSettings.ROW_CACHE_MB), maxMegabytes);
+      return rowCachesByHistory.computeIfAbsent(
+          historyId, id -> new RowCache(sizeMegabytes, rowDecoder));
     }
 
     /** Loops in different histories never share a cache. */
@@ -117,16 +131,18 @@ final class DispatcherLoop {
   private Incarnation startIncarnation(long historyId) {
     CertifierClient certifier = new RemoteCertifierClient(reactor, initialConfig, historyId);
     certifier.setHistoryListener(this::onHistoryChange);
+    RowCache rowCache = shared.getRowCache(initialConfig, historyId);
     ClusterAccess cluster =
         ClusterAccess.create(
             initialConfig,
             reactor,
             certifier,
             shared.barrierFeeds == null
-                ? new BarrierFeed(reactor, certifier)
-                : shared.barrierFeeds.getFeed(historyId),
+                ? new BarrierFeed(reactor, rowCache.createBarrierSource(certifier))
+                : shared.barrierFeeds.getFeed(historyId, rowCache),
             shared.metrics,
             shared.getResultCache(initialConfig, historyId),
+            rowCache,
             new SecureRandom().nextLong());
     SqlServer server = new SqlServer(initialConfig, cluster, shared.registry, shared.statusSource);
     server

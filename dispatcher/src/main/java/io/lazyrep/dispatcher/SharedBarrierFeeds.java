@@ -5,6 +5,7 @@ import io.lazyrep.core.certification.client.RemoteCertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.dispatcher.barrier.BarrierFeed;
+import io.lazyrep.dispatcher.rowcache.RowCache;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,15 +27,16 @@ final class SharedBarrierFeeds {
   }
 
   /** Blocks briefly. Must not be called on the reactor of the feeds. */
-  BarrierFeed getFeed(long historyId) {
+  BarrierFeed getFeed(long historyId, RowCache rowCache) {
     return CompletableFuture.supplyAsync(
-            () -> feedsByHistoryId.computeIfAbsent(historyId, this::createFeed), reactor)
+            () -> feedsByHistoryId.computeIfAbsent(historyId, id -> createFeed(id, rowCache)),
+            reactor)
         .join();
   }
 
-  private BarrierFeed createFeed(long historyId) {
+  private BarrierFeed createFeed(long historyId, RowCache rowCache) {
     CertifierClient certifier = new RemoteCertifierClient(reactor, config, historyId);
     certifier.setHistoryListener(certifier::close);
-    return new BarrierFeed(reactor, certifier);
+    return new BarrierFeed(reactor, rowCache.createBarrierSource(certifier));
   }
 }

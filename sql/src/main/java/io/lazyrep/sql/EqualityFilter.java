@@ -178,7 +178,7 @@ public final class EqualityFilter {
     return found;
   }
 
-  private static boolean isValueWord(String word) {
+  static boolean isValueWord(String word) {
     for (String prefix : VALUE_WORD_PREFIXES) {
       if (word.startsWith(prefix)) {
         return true;

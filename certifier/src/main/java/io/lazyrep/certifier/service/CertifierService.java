@@ -152,6 +152,7 @@ public final class CertifierService implements StateMachine {
       List<CommittedWriteset> commits = state.drainCommits();
       if (!commits.isEmpty()) {
         lists.add(new WritesetList(commits));
+        clients.recordCommits(commits);
       }
       metrics.recordEntry(requests.size());
       bytesSinceSnapshot += entry.data().length;

@@ -15,10 +15,12 @@ import io.lazyrep.core.config.Role;
 import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.runtime.LinkHandler;
 import io.lazyrep.core.runtime.Reactor;
+import io.lazyrep.core.writeset.CommittedWriteset;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -60,6 +62,9 @@ final class ClientService {
   private final long leaseTicks;
   private final Map<Long, Link<CertifierResponse>> linksByClientId = new LinkedHashMap<>();
   private @Nullable Leadership leadership;
+
+  /** Absent until a barrier has asked this node for rows. */
+  private @Nullable RecentRows recentRows;
 
   ClientService(
       Reactor reactor,
@@ -124,6 +129,22 @@ final class ClientService {
     if (leadership != null) {
       leadership.proposals.onEntriesCommitted(entryCount);
     }
+  }
+
+  void recordCommits(List<CommittedWriteset> commits) {
+    if (recentRows != null) {
+      commits.forEach(recentRows::recordCommit);
+    }
+  }
+
+  private Barrier addRows(Barrier barrier, long rowTableMask) {
+    if (rowTableMask == 0) {
+      return barrier;
+    }
+    if (recentRows == null) {
+      recentRows = new RecentRows();
+    }
+    return barrier.withRows(recentRows.listRows(barrier.scopes().sinceVersion(), rowTableMask));
   }
 
   void sendResult(LogEntry.Request request, CommandResult result) {
@@ -255,7 +276,7 @@ final class ClientService {
                   new CertifierResponse.LeaderBarrier(
                       request.round(),
                       term,
-                      barrier,
+                      addRows(barrier, request.rowTableMask()),
                       state.get().findMissingLocks(request.checkedLocks())));
             }
           });

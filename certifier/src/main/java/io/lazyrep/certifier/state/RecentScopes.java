@@ -10,7 +10,7 @@ import io.lazyrep.core.writeset.Writeset;
  * misses scopes uses table versions for that range.
  */
 final class RecentScopes {
-  private static final int CAPACITY = 8192;
+  private static final int CAPACITY = 65_536;
 
   private final long[] scopes = new long[CAPACITY];
   private final long[] versions = new long[CAPACITY];

@@ -13,16 +13,16 @@ class RecentScopesTest {
   void listsEveryScopeAfterTheVersionThatItReports() {
     RecentScopes scopes = new RecentScopes(10);
     assertThat(scopes.listChanges(3, 10).sinceVersion()).isEqualTo(10);
-    for (long version = 11; version <= 5000; version++) {
+    for (long version = 11; version <= 50_000; version++) {
       long[] written = {version, version, version};
       TableAccess access =
           new TableAccess("s.t", TableAccess.Mode.WRITE, 0, new long[0], new long[0], written);
       scopes.recordCommit(new Writeset(0, false, List.of(access), List.of(), new byte[0]), version);
     }
-    assertThat(scopes.listChanges(4998, 5000).sinceVersion()).isEqualTo(4998);
-    for (long knownVersion : new long[] {0, 4998, 5000}) {
-      ScopeChanges changes = scopes.listChanges(knownVersion, 5000);
-      assertThat(changes.entries()).hasSize(3 * (int) (5000 - changes.sinceVersion()));
+    assertThat(scopes.listChanges(49_998, 50_000).sinceVersion()).isEqualTo(49_998);
+    for (long knownVersion : new long[] {0, 49_998, 50_000}) {
+      ScopeChanges changes = scopes.listChanges(knownVersion, 50_000);
+      assertThat(changes.entries()).hasSize(3 * (int) (50_000 - changes.sinceVersion()));
       for (int index = 0; index < changes.entries().length; index++) {
         assertThat(changes.getVersion(index))
             .isEqualTo(changes.getScope(index))

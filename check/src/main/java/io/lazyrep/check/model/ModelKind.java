@@ -11,6 +11,7 @@ public enum ModelKind {
   UNIQUE(1),
   FOREIGN_KEY(1),
   ROW_LOCKS(2),
+  CACHED_ROWS(1),
   MIGRATIONS(4),
   BULK(1);
 
@@ -27,7 +28,7 @@ public enum ModelKind {
 
   /** Whether it runs on every engine, and without a request. */
   public boolean isDefault() {
-    return this != MIGRATIONS && this != BULK;
+    return this != MIGRATIONS && this != BULK && this != CACHED_ROWS;
   }
 
   public Model createModel(Checks checks, int bulkRowCount) {
@@ -35,6 +36,7 @@ public enum ModelKind {
       case LIST_APPEND -> new ListAppendModel(checks);
       case MIGRATIONS -> new MigrationModel(checks);
       case BULK -> new BulkModel(checks, bulkRowCount);
+      case CACHED_ROWS -> new CachedRowsModel(checks);
       case BANK -> new BankModel(checks);
       case SEATS -> new SeatsModel(checks);
       case UNIQUE -> new UniqueModel(checks);

@@ -6,10 +6,12 @@ import io.lazyrep.core.admin.StatusView;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.NodeConfig;
+import io.lazyrep.core.scope.RowDecoder;
 import io.lazyrep.dispatcher.Dispatcher;
 import io.lazyrep.engine.h2.H2Engine;
 import io.lazyrep.engine.h2.storage.CheckpointFile;
 import io.lazyrep.engine.postgres.PostgresEngine;
+import io.lazyrep.engine.postgres.changes.StepRowDecoder;
 import io.lazyrep.engine.postgres.config.PostgresInstallation;
 import io.lazyrep.engine.postgres.importer.StagingDatabase;
 import io.lazyrep.replica.Replica;
@@ -28,7 +30,13 @@ public final class Roles {
     return switch (context.node().role()) {
       case CERTIFIER -> Certifier.start(context);
       case REPLICA -> Replica.start(context, Roles::createEngine);
-      case DISPATCHER -> Dispatcher.start(context, statusSource);
+      case DISPATCHER ->
+          Dispatcher.start(
+              context,
+              statusSource,
+              context.cluster().engine() == EngineKind.POSTGRES
+                  ? new StepRowDecoder()
+                  : RowDecoder.NONE);
     };
   }
 

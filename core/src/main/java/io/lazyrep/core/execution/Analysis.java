@@ -1,6 +1,7 @@
 package io.lazyrep.core.execution;
 
 import io.lazyrep.core.scope.ScopeKey;
+import io.lazyrep.core.scope.TableLayout;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *     affect this analysis or the statement; null for all, as for a statement that reads a catalog
  * @param locksRows whether a query is known to lock rows, also through a view or a function that it
  *     calls itself. It only selects the replica.
+ * @param layout present for a deterministic read of one such table, with built-in operators only
  */
 public record Analysis(
     @Nullable List<String> tables,
@@ -36,7 +38,8 @@ public record Analysis(
     boolean isDiscardable,
     @Nullable ConstraintChecks checks,
     @Nullable List<Long> definitions,
-    boolean locksRows) {
+    boolean locksRows,
+    @Nullable TableLayout layout) {
   /**
    * The rows that the constraints of a write read.
    *
@@ -59,7 +62,7 @@ public record Analysis(
    */
   public static Analysis ofNames(@Nullable List<String> tables, boolean locksRows) {
     return new Analysis(
-        tables, false, false, false, List.of(), false, false, null, null, locksRows);
+        tables, false, false, false, List.of(), false, false, null, null, locksRows, null);
   }
 
   /** Creates an analysis that every schema change outdates. */
@@ -82,7 +85,8 @@ public record Analysis(
         isDiscardable,
         checks,
         null,
-        false);
+        false,
+        null);
   }
 
   /** Creates an analysis in which only a deterministic read is repeatable. */

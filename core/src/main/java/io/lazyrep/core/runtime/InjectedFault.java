@@ -13,6 +13,11 @@ public enum InjectedFault {
   SKIP_READ_LEASES,
   SKIP_FOREIGN_LOCK_CHECK,
 
+  // The rules of the row cache.
+  KEEP_UNPATCHED_ROWS,
+  SKIP_CACHED_SCOPE_CHECK,
+  SKIP_ROW_PATCHES,
+
   SKIP_BARRIER,
   SKIP_VALIDATION,
   SKIP_FSYNC,

@@ -27,7 +27,7 @@ public final class BarrierFeed {
 
   /** The part of {@link CertifierClient} that a feed uses. */
   @FunctionalInterface
-  interface Source {
+  public interface Source {
     void requestBarrier(long knownVersion, Consumer<Barrier> callback);
   }
 
@@ -69,12 +69,8 @@ public final class BarrierFeed {
   private int inFlightCount;
   private long lastSendNanos;
 
-  /** {@code certifier} belongs to {@code scheduler}. */
-  public BarrierFeed(Scheduler scheduler, CertifierClient certifier) {
-    this(scheduler, certifier::requestBarrier);
-  }
-
-  BarrierFeed(Scheduler scheduler, Source source) {
+  /** {@code source} belongs to {@code scheduler}. */
+  public BarrierFeed(Scheduler scheduler, Source source) {
     this.scheduler = scheduler;
     this.source = source;
     lastSendNanos = scheduler.getNanoTime();

@@ -82,9 +82,17 @@ public final class DispatcherSettings {
           0,
           "Memory for results of reads, which are reused while their rows are unchanged. 0 disables it.");
 
+  public static final Setting<Integer> ROW_CACHE_MB =
+      Setting.ofInt(
+          "dispatcher.row_cache_mb",
+          128,
+          0,
+          "Memory outside the heap for frequently read rows, which are kept current from the writesets. At most a quarter of the heap's limit is used. 0 disables it.");
+
   public static final List<Setting<?>> ALL =
       List.of(
           RESULT_CACHE_MB,
+          ROW_CACHE_MB,
           CONTENTION_CONTROL,
           EVENT_LOOPS,
           OLD_SNAPSHOT_VERSIONS,

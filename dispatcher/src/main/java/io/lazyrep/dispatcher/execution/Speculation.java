@@ -107,7 +107,7 @@ final class Speculation implements Attempt.Listener {
             ? CacheableRead.find(cluster, session, freshness, batch)
             : null;
     SpeculationBudget budget = profile.getSpeculationBudget(finish);
-    return (read != null && read.findResult() != null) || !budget.tryAcquire()
+    return (read != null && read.isLikelyHit()) || !budget.tryAcquire()
         ? null
         : new Speculation(
             cluster,

@@ -2,6 +2,7 @@ package io.lazyrep.dispatcher.freshness;
 
 import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.dispatcher.barrier.VersionVector;
+import io.lazyrep.dispatcher.rowcache.ReadTemplates;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ public final class ShapeProfile {
   private final RetryLeases retryLeases = new RetryLeases();
 
   private @Nullable TransactionProfile transactionProfile;
+  private @Nullable ReadTemplates readTemplates;
   boolean isAnalysisPending;
 
   /** Returns the analysis unless a schema change since has affected it. */
@@ -72,6 +74,13 @@ public final class ShapeProfile {
   public void recordLatency(long latencyNanos) {
     usualLatencyNanos +=
         usualLatencyNanos == 0 ? latencyNanos : (latencyNanos - usualLatencyNanos) / 8;
+  }
+
+  public ReadTemplates getReadTemplates() {
+    if (readTemplates == null) {
+      readTemplates = new ReadTemplates();
+    }
+    return readTemplates;
   }
 
   public HomeProfile getHomeProfile() {

@@ -70,6 +70,8 @@ public final class DispatcherMetrics {
   private final Counter failedSpeculations;
   private final Counter resends;
   private final Counter cachedReads;
+  private final Counter rowCacheHits;
+  private final Counter rowCacheLoads;
   private final Counter delayedUpdates;
 
   public DispatcherMetrics(MeterRegistry registry) {
@@ -124,7 +126,9 @@ public final class DispatcherMetrics {
             "queued_transactions", "Losers of a conflict that waited for the permit of its row");
     groups = createCounter("groups", "Committed groups of contended autocommit updates");
     groupedStatements = createCounter("grouped_statements", "The statements of those groups");
-    cachedReads = createCounter("cached_reads", "Reads that the result cache answered");
+    cachedReads = createCounter("cached_reads", "Reads that the result or row cache answered");
+    rowCacheHits = createCounter("row_cache_hits", "Those that the row cache answered");
+    rowCacheLoads = createCounter("row_cache_loads", "Queries that loaded a scope into it");
     speculations = createCounter("speculations", "Statements that ran during their barrier");
     failedSpeculations = createCounter("failed_speculations", "Those that had to run again");
     resends = createCounter("resends", "Duplicate attempts after a slow or silent replica");
@@ -203,6 +207,14 @@ public final class DispatcherMetrics {
 
   public void recordCachedRead() {
     cachedReads.increment();
+  }
+
+  public void recordRowCacheHit() {
+    rowCacheHits.increment();
+  }
+
+  public void recordRowCacheLoad() {
+    rowCacheLoads.increment();
   }
 
   public void recordSpeculation(boolean isValid) {

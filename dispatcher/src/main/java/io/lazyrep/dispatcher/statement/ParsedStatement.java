@@ -2,6 +2,7 @@ package io.lazyrep.dispatcher.statement;
 
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Statement;
+import io.lazyrep.sql.SimpleSelect;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.StatementSyntax;
@@ -37,6 +38,7 @@ public record ParsedStatement(
     TableLockRequest tableLocks,
     BlockRule blockRule,
     ScopeFilter scopeFilter,
+    @Nullable SimpleSelect simpleSelect,
     boolean hasRelativeTime,
     RowAddressUse rowAddressUse,
     RowLocking rowLocking) {
@@ -97,6 +99,7 @@ public record ParsedStatement(
         TableLockRequest.parse(kind, tokens),
         BlockRule.find(kind, tokens),
         isAnalyzed ? ScopeFilter.parse(statement, tokens) : ScopeFilter.NONE,
+        isAnalyzed ? SimpleSelect.parse(statement.text(), tokens) : null,
         syntax.hasRelativeTime(),
         RowAddressUse.find(statement, syntax),
         RowLocking.find(syntax));

@@ -23,6 +23,8 @@ import io.lazyrep.dispatcher.model.Watchdog;
 import io.lazyrep.dispatcher.routing.AdmissionControl;
 import io.lazyrep.dispatcher.routing.LeaseTracker;
 import io.lazyrep.dispatcher.routing.ReplicaPool;
+import io.lazyrep.dispatcher.rowcache.RowCache;
+import io.lazyrep.dispatcher.rowcache.RowReader;
 import java.util.Random;
 
 /** Everything through which the sessions of one event loop reach the rest of the cluster. */
@@ -37,11 +39,13 @@ public record ClusterAccess(
     AdmissionControl admission,
     ContentionControl contention,
     TransactionIds ids,
-    ResultCache results) {
+    ResultCache results,
+    RowReader rows) {
 
   /**
    * Connects to the replicas. Call it on {@code reactor}.
    *
+   * @param barrierFeed has the barrier source of {@code rowCache}
    * @param issuer unique among all event loops and process starts
    */
   public static ClusterAccess create(
@@ -51,6 +55,7 @@ public record ClusterAccess(
       BarrierFeed barrierFeed,
       DispatcherMetrics metrics,
       ResultCache results,
+      RowCache rowCache,
       long issuer) {
     VersionVector versions = new VersionVector();
     CommitHistory history = new CommitHistory();
@@ -60,6 +65,7 @@ public record ClusterAccess(
         new LoopContext(
             reactor, new Random(issuer), Timeouts.of(config), metrics, new Watchdog(reactor));
     boolean hasRowLocks = config.engine() == EngineKind.POSTGRES;
+    TransactionIds ids = new TransactionIds(issuer, versions, config.listSecrets());
     ClusterAccess access =
         new ClusterAccess(
             loop,
@@ -78,8 +84,9 @@ public record ClusterAccess(
                 config.nodes().stream().map(NodeConfig::host).distinct().count() > 1),
             new ContentionControl(
                 loop, replicas, config.get(DispatcherSettings.CONTENTION_CONTROL)),
-            new TransactionIds(issuer, versions, config.listSecrets()),
-            results);
+            ids,
+            results,
+            new RowReader(rowCache, loop, versions, replicas, ids));
     access.updateReplicas(config);
     return access;
   }

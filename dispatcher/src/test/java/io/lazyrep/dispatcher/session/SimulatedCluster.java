@@ -8,12 +8,14 @@ import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.runtime.Reactor;
+import io.lazyrep.core.scope.RowDecoder;
 import io.lazyrep.core.simulation.SimulatedNetwork;
 import io.lazyrep.core.simulation.SimulatedReactor;
 import io.lazyrep.dispatcher.barrier.BarrierFeed;
 import io.lazyrep.dispatcher.config.DispatcherSettings;
 import io.lazyrep.dispatcher.freshness.ResultCache;
 import io.lazyrep.dispatcher.model.DispatcherMetrics;
+import io.lazyrep.dispatcher.rowcache.RowCache;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.pgwire.Scram;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -69,14 +71,16 @@ final class SimulatedCluster {
     }
     ClusterConfig config =
         new ClusterConfig("test", "cluster secret", engine, USER, USER, VERIFIER, nodes, settings);
+    RowCache rowCache = new RowCache(1, RowDecoder.NONE);
     ClusterAccess access =
         ClusterAccess.create(
             config,
             addClockListener(dispatcher),
             certifier,
-            new BarrierFeed(dispatcher, certifier),
+            new BarrierFeed(dispatcher, rowCache.createBarrierSource(certifier)),
             new DispatcherMetrics(metrics),
             new ResultCache(1),
+            rowCache,
             1);
     server =
         new SqlServer(

@@ -23,6 +23,8 @@ public final class PlainPostgres implements AutoCloseable {
   private final Path binDirectory;
   private final Path directory;
 
+  private final String password = java.util.UUID.randomUUID().toString();
+
   private PlainPostgres(Path binDirectory) throws IOException {
     this.binDirectory = binDirectory;
     directory = Files.createTempDirectory("lazyrep-plain-");
@@ -64,7 +66,6 @@ public final class PlainPostgres implements AutoCloseable {
   }
 
   private void initialize() throws IOException, SQLException {
-    String password = java.util.UUID.randomUUID().toString();
     Files.writeString(directory.resolve("password"), password);
     if (IS_ROOT) {
       Programs.run(new ProcessBuilder("chown", "-R", "nobody", directory.toString()))
@@ -92,13 +93,15 @@ public final class PlainPostgres implements AutoCloseable {
         """
             .formatted(ports.getBasePort()));
     runServerProgram("pg_ctl", "start", "--log=server.log").requireSuccess();
+    executeAsSuperuser(
+        "CREATE ROLE %s LOGIN PASSWORD '%s'".formatted(TestCluster.USER, TestCluster.PASSWORD));
+    executeAsSuperuser("CREATE DATABASE " + TestCluster.DATABASE + " OWNER " + TestCluster.USER);
+  }
+
+  void executeAsSuperuser(String sql) throws SQLException {
     String url = "jdbc:postgresql://127.0.0.1:" + ports.getBasePort() + "/postgres";
     try (Connection connection = DriverManager.getConnection(url, "postgres", password)) {
-      Sql.execute(
-          connection,
-          "CREATE ROLE %s LOGIN PASSWORD '%s'".formatted(TestCluster.USER, TestCluster.PASSWORD));
-      Sql.execute(
-          connection, "CREATE DATABASE " + TestCluster.DATABASE + " OWNER " + TestCluster.USER);
+      Sql.execute(connection, sql);
     }
   }
 

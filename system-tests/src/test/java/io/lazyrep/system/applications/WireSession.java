@@ -19,6 +19,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -142,13 +143,16 @@ final class WireSession implements AutoCloseable {
       }
       case 'D' ->
           WireFormat.readValues(body)
-              .forEach(
-                  value ->
-                      parts.add(
-                          value == null ? "NULL" : new String(value, StandardCharsets.UTF_8)));
+              .forEach(value -> parts.add(value == null ? "NULL" : formatValue(value)));
       default -> parts.add(body.toString(StandardCharsets.UTF_8).replace('\0', ' '));
     }
     return String.join(" ", parts.stream().map(Object::toString).toList()).strip();
+  }
+
+  private static String formatValue(byte[] value) {
+    String text = new String(value, StandardCharsets.UTF_8);
+    boolean isText = text.chars().noneMatch(character -> character < '\t' || character == 0xfffd);
+    return isText ? text : "0x" + HexFormat.of().formatHex(value);
   }
 
   private static String formatType(int typeId) {

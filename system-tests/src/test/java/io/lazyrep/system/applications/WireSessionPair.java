@@ -6,6 +6,7 @@ import io.lazyrep.system.applications.WireSession.Message;
 import io.lazyrep.system.support.TestCluster;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /** A session of a cluster and one of a plain server, which must give the same replies. */
@@ -38,15 +39,20 @@ final class WireSessionPair implements AutoCloseable {
 
   /** Sends {@code messages} and a Sync, and returns the replies. */
   List<String> compare(Message... messages) throws IOException {
+    return compare(true, messages);
+  }
+
+  /** Unless {@code isOrderDefined}, the rows of the one result may have any order. */
+  List<String> compare(boolean isOrderDefined, Message... messages) throws IOException {
     history.add(List.of(messages).toString());
     List<String> replies;
     try {
-      replies = normalize(expected.exchange(List.of(messages)));
+      replies = normalize(expected.exchange(List.of(messages)), isOrderDefined);
     } catch (IOException exception) {
       throw new IOException(
           "the plain server failed after " + String.join("\n", history), exception);
     }
-    assertThat(normalize(actual.exchange(List.of(messages))))
+    assertThat(normalize(actual.exchange(List.of(messages)), isOrderDefined))
         .as(() -> String.join("\n", history))
         .isEqualTo(replies);
     history.add("  " + replies);
@@ -60,7 +66,12 @@ final class WireSessionPair implements AutoCloseable {
   }
 
   /** Removes the differences that mean nothing to a client. */
-  private static List<String> normalize(List<String> replies) {
+  private static List<String> normalize(List<String> received, boolean isOrderDefined) {
+    Iterator<String> sortedRows =
+        received.stream().filter(reply -> reply.startsWith("D")).sorted().iterator();
+    List<String> replies = new ArrayList<>(received);
+    replies.replaceAll(
+        reply -> isOrderDefined || !reply.startsWith("D") ? reply : sortedRows.next());
     String text =
         String.join("\n", replies)
             // PostgreSQL warns when it drops a portal that was bound in a failed transaction.

@@ -8,12 +8,14 @@ import io.lazyrep.core.certification.client.RemoteCertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
+import io.lazyrep.core.scope.RowDecoder;
 import io.lazyrep.core.simulation.SimulatedNetwork;
 import io.lazyrep.core.simulation.SimulatedReactor;
 import io.lazyrep.core.storage.DiskHealth;
 import io.lazyrep.dispatcher.barrier.BarrierFeed;
 import io.lazyrep.dispatcher.freshness.ResultCache;
 import io.lazyrep.dispatcher.model.DispatcherMetrics;
+import io.lazyrep.dispatcher.rowcache.RowCache;
 import io.lazyrep.dispatcher.session.SessionRegistry;
 import io.lazyrep.dispatcher.session.SqlServer;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
@@ -233,7 +235,7 @@ final class ClusterSimulation {
 
   private void startDispatcher(String nodeId) {
     CertifierClient feedClient = certifiers.createClient(nodeId);
-    BarrierFeed barrierFeed = new BarrierFeed(network.getNode(nodeId), feedClient);
+    BarrierFeed barrierFeed = new BarrierFeed(network.getNode(nodeId), feedClient::requestBarrier);
     for (int count = 0; count < LOOPS_PER_DISPATCHER; count++) {
       startDispatcherLoop(nodeId, barrierFeed);
     }
@@ -254,6 +256,7 @@ final class ClusterSimulation {
                 barrierFeed,
                 metrics,
                 new ResultCache(1),
+                new RowCache(0, RowDecoder.NONE),
                 random.nextLong()),
             new SessionRegistry(SESSIONS_PER_LOOP),
             view -> CompletableFuture.completedFuture(List.of()));

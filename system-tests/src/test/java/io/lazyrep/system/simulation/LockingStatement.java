@@ -93,6 +93,7 @@ record LockingStatement(List<Step> steps, Analysis analysis, boolean returnsRow)
         true,
         null,
         null,
-        locksRows);
+        locksRows,
+        null);
   }
 }

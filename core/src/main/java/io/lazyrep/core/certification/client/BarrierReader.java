@@ -72,8 +72,13 @@ final class BarrierReader implements AutoCloseable {
   }
 
   Cancellable requestBarrier(long knownVersion, Consumer<Barrier> callback) {
+    return requestBarrier(knownVersion, 0, callback);
+  }
+
+  Cancellable requestBarrier(long knownVersion, long rowTableMask, Consumer<Barrier> callback) {
     return startRound(
         knownVersion,
+        rowTableMask,
         List.of(),
         answer -> callback.accept(scopes.completeAnswer(answer.barrier())));
   }
@@ -81,18 +86,20 @@ final class BarrierReader implements AutoCloseable {
   Cancellable checkLock(HeldLock lock, Consumer<Boolean> callback) {
     return startRound(
         CertifierRequest.ReadBarrier.NO_VERSIONS,
+        0,
         List.of(lock),
         answer -> callback.accept(answer.missingLocks().isEmpty()));
   }
 
   private Cancellable startRound(
       long knownVersion,
+      long rowTableMask,
       List<HeldLock> checkedLocks,
       Consumer<CertifierResponse.LeaderBarrier> callback) {
     long roundId = ++lastRoundId;
     Round round =
         new Round(
-            new CertifierRequest.ReadBarrier(roundId, knownVersion, checkedLocks),
+            new CertifierRequest.ReadBarrier(roundId, knownVersion, rowTableMask, checkedLocks),
             callback,
             scheduler.getNanoTime());
     openRounds.put(roundId, round);

@@ -84,6 +84,12 @@ public interface CertifierClient extends AutoCloseable {
   /** Answers with a state that includes every commit that preceded this call. */
   Cancellable requestBarrier(long knownVersion, Consumer<Barrier> callback);
 
+  /** Also asks for the rows of the tables in {@code rowTableMask}, as in {@code ScopeChanges}. */
+  default Cancellable requestBarrier(
+      long knownVersion, long rowTableMask, Consumer<Barrier> callback) {
+    return requestBarrier(knownVersion, callback);
+  }
+
   /**
    * Certifies {@code writeset}, which aborts unless {@code session} still holds every one of {@code
    * requiredLocks}. An {@code Expired} verdict on the only transmission is reported as an abort

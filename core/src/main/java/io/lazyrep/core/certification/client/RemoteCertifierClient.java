@@ -89,7 +89,13 @@ public final class RemoteCertifierClient implements CertifierClient {
 
   @Override
   public Cancellable requestBarrier(long knownVersion, Consumer<Barrier> callback) {
-    return barriers.requestBarrier(knownVersion, callback);
+    return requestBarrier(knownVersion, 0, callback);
+  }
+
+  @Override
+  public Cancellable requestBarrier(
+      long knownVersion, long rowTableMask, Consumer<Barrier> callback) {
+    return barriers.requestBarrier(knownVersion, rowTableMask, callback);
   }
 
   @Override

@@ -3,8 +3,10 @@ package io.lazyrep.core.certification.client;
 import io.lazyrep.core.certification.message.Barrier;
 import io.lazyrep.core.scope.ScopeChanges;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * A leader sends each scope change once per connection, also in an answer that is never delivered
@@ -57,6 +59,8 @@ final class ScopeAssembler {
           ScopeChanges.createEntry(
               later.getScope(index), later.getVersion(index) - earlier.sinceVersion());
     }
-    return new ScopeChanges(earlier.sinceVersion(), entries);
+    List<ScopeChanges.Rows> rows = new ArrayList<>(earlier.rows());
+    rows.addAll(later.rows());
+    return new ScopeChanges(earlier.sinceVersion(), entries, rows);
   }
 }

@@ -44,6 +44,11 @@ public record Barrier(
     return new Barrier(committedVersion, schemaVersion, tableVersions, scopes, newLease, newGrants);
   }
 
+  public Barrier withRows(List<ScopeChanges.Rows> rows) {
+    ScopeChanges newScopes = new ScopeChanges(scopes.sinceVersion(), scopes.entries(), rows);
+    return new Barrier(committedVersion, schemaVersion, tableVersions, newScopes, lease, grants);
+  }
+
   /** Includes a confined change if it is newer than the request's {@code knownVersion}. */
   public long findLastSchemaChange() {
     return Math.max(schemaVersion, tableVersions.getOrDefault(Definitions.TABLE, 0L));

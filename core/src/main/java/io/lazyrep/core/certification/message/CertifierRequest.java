@@ -32,7 +32,7 @@ public sealed interface CertifierRequest {
   record Submit(long term, long requestId, Command command) implements CertifierRequest {}
 
   /** The leader answers with its versions, and every other node with its term. */
-  record ReadBarrier(long round, long knownVersion, List<HeldLock> checkedLocks)
+  record ReadBarrier(long round, long knownVersion, long rowTableMask, List<HeldLock> checkedLocks)
       implements CertifierRequest {
     /** The {@code knownVersion} of a request that only checks locks. */
     public static final long NO_VERSIONS = Long.MAX_VALUE;

@@ -92,6 +92,9 @@ final class QueryTree {
   boolean hasOnConflict;
   boolean hasIdentityDefault;
 
+  /** Whether a table has row security enabled, even if this role bypasses it. */
+  boolean hasRowSecurity;
+
   /** The strength of each locking clause, once for each table that it applies to. */
   final List<String> lockStrengths = new ArrayList<>(0);
 
@@ -150,6 +153,7 @@ final class QueryTree {
   private void addFlag(String field, String value) {
     switch (field) {
       case ":hasForUpdate" -> locksRows |= value.equals("true");
+      case ":hasRowSecurity" -> hasRowSecurity |= value.equals("true");
       case ":onConflictWhere" -> locksRows |= !value.equals("<>");
       case ":rowMarks" -> locksRows |= !value.equals("<>");
       case ":strength" -> lockStrengths.add(value);

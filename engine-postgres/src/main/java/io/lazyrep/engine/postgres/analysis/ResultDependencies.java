@@ -1,8 +1,10 @@
 package io.lazyrep.engine.postgres.analysis;
 
 import io.lazyrep.core.scope.ScopeKey;
+import io.lazyrep.core.scope.TableLayout;
 import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.Table;
+import io.lazyrep.engine.postgres.catalog.TableLayouts;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -51,6 +53,13 @@ final class ResultDependencies {
     return table == null || (tree.writes && (dml == null || checksOtherRows(dml, table, catalog)))
         ? List.of()
         : table.keys().scopeKeys();
+  }
+
+  /** As {@code Analysis.layout}, for a deterministic read. */
+  static @Nullable TableLayout findLayout(QueryTree tree, Catalog catalog) {
+    return tree.hasRowSecurity || listScopeKeys(tree, catalog, null).isEmpty()
+        ? null
+        : TableLayouts.findLayout(catalog, tree.relations.iterator().next());
   }
 
   /**

@@ -277,7 +277,10 @@ public final class StatementAnalyzer {
             !usesSequence && !tree.hasIdentityDefault,
             ConstraintDependencies.findChecks(tree, catalog.get(), dml, !scopeKeys.isEmpty()),
             definitions,
-            isLockingQuery),
+            isLockingQuery,
+            isPlainRead && isRepeatable
+                ? ResultDependencies.findLayout(tree, catalog.get())
+                : null),
         Objects.requireNonNullElse(catalog.get().findTableSet(tree.relations, false), tables),
         tree.locksRows,
         tree.writes,

@@ -36,7 +36,8 @@ class AnalysisTest extends SharedReplica {
                   true,
                   null,
                   session.analyze("TABLE b").definitions(),
-                  text.contains("FOR SHARE")));
+                  text.contains("FOR SHARE"),
+                  null));
     }
   }
 
