@@ -57,14 +57,16 @@ class KeyRangeChecksumTest {
         .isNotEqualTo(rounds.getChecksums("second").get(TABLE));
   }
 
-  @Test
-  void rowThatTheIndexLacksIsADifference() {
+  /** A long round confirms most rows with scans of the index, and a short one with lookups. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 60_000})
+  void rowThatTheIndexLacksIsADifference(long durationMs) {
     createTable(", PRIMARY KEY (id)");
     String setReady = "UPDATE pg_index SET indisready = %s WHERE indrelid = 'seats'::regclass";
     changeSecondReplica(setReady.formatted(false));
     changeSecondReplica("INSERT INTO seats VALUES (7, '', '')");
     changeSecondReplica(setReady.formatted(true));
-    ChecksumRounds rounds = new ChecksumRounds(1);
+    ChecksumRounds rounds = new ChecksumRounds(durationMs);
     compareTable(rounds, round -> {});
 
     assertThat(rounds.getChecksums("first")).containsEntry(TABLE, "60000 equal rows");

@@ -23,7 +23,7 @@ final class ChecksumScan {
 
   private final BackendConnection connection;
   private final Table table;
-  private final String expression;
+  private final PageExpression expression;
   private final boolean holdsLock;
   private final CompletableFuture<RowSum> result = new CompletableFuture<>();
   private long firstPage;
@@ -32,7 +32,7 @@ final class ChecksumScan {
   private RowSum sum = RowSum.ZERO;
 
   private ChecksumScan(
-      BackendConnection connection, Table table, String expression, boolean holdsLock) {
+      BackendConnection connection, Table table, PageExpression expression, boolean holdsLock) {
     this.connection = connection;
     this.table = table;
     this.expression = expression;
@@ -55,7 +55,11 @@ final class ChecksumScan {
 
   /** Sums {@code expression} of each row t from {@code firstPage} to before {@code endPage}. */
   static CompletableFuture<RowSum> sumPages(
-      BackendConnection connection, Table table, String expression, long firstPage, long endPage) {
+      BackendConnection connection,
+      Table table,
+      PageExpression expression,
+      long firstPage,
+      long endPage) {
     ChecksumScan scan = new ChecksumScan(connection, table, expression, false);
     scan.firstPage = firstPage;
     scan.endPage = endPage;
@@ -65,7 +69,8 @@ final class ChecksumScan {
   /** If the text of one row exceeds 1 GB, all rows are hashed field by field instead. */
   private static CompletableFuture<String> hashRows(
       BackendConnection connection, Table table, boolean holdsLock) {
-    return new ChecksumScan(connection, table, RowSum.selectTextHash(table), holdsLock)
+    return new ChecksumScan(
+            connection, table, (first, end) -> RowSum.selectTextHash(table), holdsLock)
         .startSteps()
         .exceptionallyCompose(
             failure ->
@@ -86,7 +91,11 @@ final class ChecksumScan {
         .query(BUILD_VALUE_HASH, table.oid())
         .thenCompose(
             rows ->
-                new ChecksumScan(connection, table, rows.getOnlyRow().getString(0), holdsLock)
+                new ChecksumScan(
+                        connection,
+                        table,
+                        (first, end) -> rows.getOnlyRow().getString(0),
+                        holdsLock)
                     .startSteps());
   }
 
@@ -102,7 +111,10 @@ final class ChecksumScan {
             connection,
             table,
             STEP_QUERY.formatted(
-                RowSum.selectSum(expression), table.name().toSql(), firstPage, stepEnd),
+                RowSum.selectSum(expression.formatSql(firstPage, stepEnd)),
+                table.name().toSql(),
+                firstPage,
+                stepEnd),
             holdsLock ? LOCKED_SAVEPOINT : ScanStep.SAVEPOINT,
             stepPages > 1)
         .thenAccept(step -> addStep(step, stepEnd))

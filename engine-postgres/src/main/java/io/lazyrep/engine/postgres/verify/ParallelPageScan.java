@@ -10,7 +10,7 @@ final class ParallelPageScan {
   private static final int PAGES_PER_TASK = 128;
 
   private final Table table;
-  private final String expression;
+  private final PageExpression expression;
   private final long firstPage;
   private final long pageCount;
   private final BooleanSupplier isExpired;
@@ -20,7 +20,11 @@ final class ParallelPageScan {
 
   /** Once {@code isExpired}, only the first task still starts. */
   ParallelPageScan(
-      Table table, String expression, long firstPage, long pageCount, BooleanSupplier isExpired) {
+      Table table,
+      PageExpression expression,
+      long firstPage,
+      long pageCount,
+      BooleanSupplier isExpired) {
     this.table = table;
     this.expression = expression;
     this.firstPage = firstPage;
@@ -54,6 +58,7 @@ final class ParallelPageScan {
         .thenAccept(
             part -> {
               sum = sum.add(part);
+              expression.recordSum(part, PAGES_PER_TASK);
               runTask(connection, end);
             })
         .exceptionally(

@@ -74,12 +74,25 @@ record RangeKey(Table table, List<String> columnNames, List<String> typeNames) {
             rowCount);
   }
 
-  /** Returns SQL that is 1 if the index does not lead to the row t, and otherwise 0. */
-  String selectIsUnindexed() {
-    return "CASE WHEN t.ctid = (SELECT i.ctid FROM ONLY %s i WHERE %s LIMIT 1) THEN 0 ELSE 1 END"
+  /** Returns SQL that is true if a lookup in the index leads to the row t. */
+  String selectIsFound() {
+    return "t.ctid = (SELECT i.ctid FROM ONLY %s i WHERE %s LIMIT 1)"
         .formatted(
             table.name().toSql(),
             joinColumns(index -> "i.%1$s = t.%1$s".formatted(columnNames.get(index)), " AND "));
+  }
+
+  /**
+   * Returns SQL that is true if the row t is among the {@code rowCount} that the index returns from
+   * the key of the first row between {@code firstPage} and {@code endPage} on.
+   */
+  String selectIsInScan(long firstPage, long endPage, long rowCount) {
+    return """
+        t.ctid IN (SELECT ctid FROM ONLY %1$s WHERE (%2$s) >= (
+          SELECT %2$s FROM ONLY %1$s WHERE ctid >= '(%3$d,0)'::tid AND ctid < '(%4$d,0)'::tid LIMIT 1)
+        ORDER BY %2$s LIMIT %5$d)"""
+        .formatted(
+            table.name().toSql(), String.join(", ", columnNames), firstPage, endPage, rowCount);
   }
 
   /** If DDL has changed the key since {@code lastKey}, the table starts over. */

@@ -17,8 +17,12 @@ final class SnapshotConnections {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotConnections.class);
 
   private static final String BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ; ";
+
+  /**
+   * With less memory, {@link RangeKey#selectIsInScan} would search a list instead of a hash table.
+   */
   private static final String PREPARE_SCANS =
-      "SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0; SAVEPOINT "
+      "SET enable_seqscan = off; SET work_mem = '16MB'; SET max_parallel_workers_per_gather = 0; SAVEPOINT "
           + ScanStep.SAVEPOINT;
 
   private final Connector connector;

@@ -90,9 +90,8 @@ final class TableReader {
 
   /** The key ranges miss a row that the index lacks, while a scan of the table returns it. */
   private CompletableFuture<Void> checkPages(RangeKey key, long firstPage, long pageCount) {
-    var scan =
-        new ParallelPageScan(
-            key.table(), key.selectIsUnindexed(), firstPage, pageCount, this::isExpired);
+    var search = new UnindexedRowSearch(key);
+    var scan = new ParallelPageScan(key.table(), search, firstPage, pageCount, this::isExpired);
     return connections
         .runWorkers(workerCount, scan::runWorker)
         .thenRun(
@@ -101,7 +100,7 @@ final class TableReader {
                     key.table().name().toString(),
                     new PageCheck(
                         scan.getNextPage() < pageCount ? scan.getNextPage() : PageCheck.END,
-                        scan.getSum().hashSum().signum() > 0)));
+                        search.hasUnindexedRows())));
   }
 
   private CompletableFuture<Void> readWhole(Table table, ScanStep size) {
@@ -109,7 +108,8 @@ final class TableReader {
       return readSerially(table, false);
     }
     var scan =
-        new ParallelPageScan(table, RowSum.selectTextHash(table), 0, size.pageCount(), () -> false);
+        new ParallelPageScan(
+            table, (first, end) -> RowSum.selectTextHash(table), 0, size.pageCount(), () -> false);
     return connections
         .runWorkers(workerCount, scan::runWorker)
         .thenRun(() -> addChecksum(table, scan.getSum().formatChecksum()))
