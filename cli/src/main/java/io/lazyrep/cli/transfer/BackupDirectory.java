@@ -3,6 +3,7 @@ package io.lazyrep.cli.transfer;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.cli.node.Roles;
 import io.lazyrep.core.backup.ImageDirectory;
+import io.lazyrep.core.backup.ImageResponse;
 import io.lazyrep.core.certification.message.WritesetList;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -169,8 +171,18 @@ public record BackupDirectory(Path path) {
                 () -> new CommandException(base.imageDirectory() + " is missing or corrupt"));
     ImageDirectory copy =
         ImageDirectory.create(engineDirectory.resolveSibling("image"), image.getManifest());
-    for (long index = 0; index < image.getBlockCount(); index++) {
-      copy.writeBlock(index, image.readBlock(index));
+    AtomicLong copiedBytes = new AtomicLong();
+    try (var ignored =
+        ProgressReporter.watchCount(
+            "Checking and copying the base image to " + engineDirectory.getParent(),
+            "MB",
+            () -> copiedBytes.get() >> 20,
+            image.getManifest().getSizeBytes() >> 20)) {
+      for (long index = 0; index < image.getBlockCount(); index++) {
+        ImageResponse.Block block = image.readBlock(index);
+        copy.writeBlock(index, block);
+        copiedBytes.addAndGet(block.bytes().length);
+      }
     }
     RestoreMarker.markBackup(copy);
     Files.move(copy.getFilesDirectory(), engineDirectory);

@@ -41,11 +41,7 @@ public final class BackupRestorer {
         WorkDirectory work = WorkDirectory.create(workParent)) {
       ClusterSeeder seeder = new ClusterSeeder(loop);
       Path engineDirectory = work.path().resolve("engine");
-      try (var ignored =
-          ProgressReporter.watchDirectory(
-              "Checking and copying the base image to " + work.path(), work.path())) {
-        backup.extractImage(manifest, base, engineDirectory, cluster);
-      }
+      backup.extractImage(manifest, base, engineDirectory, cluster);
       try (StagingEngine engine =
           new StagingEngine(
               loop,
@@ -53,7 +49,10 @@ public final class BackupRestorer {
                   ? cluster
                   : applySourceLocale(backup, manifest, cluster),
               engineDirectory)) {
-        engine.start();
+        try (var ignored =
+            new ProgressReporter("Starting the base image", () -> "rebuilding its indexes")) {
+          engine.start();
+        }
         if (!engine.getPosition().equals(base.position())) {
           throw new CommandException(
               "the image in %s holds %s, expected %s"

@@ -82,18 +82,22 @@ public final class ClusterSeeder {
   public void seedCluster(
       StagingEngine engine, Map<String, Long> counters, boolean areCountersNewer)
       throws IOException {
+    CompletableFuture<Map<String, String>> pendingChecksums = engine.startChecksums();
+    LogPosition position = engine.getPosition();
+    EngineImage image = engine.openImage();
+    ImageManifest manifest;
+    try (var ignored =
+        ProgressReporter.watchCount(
+            "Uploading the image to the certifiers",
+            "MB",
+            () -> uploadedBytes.get() >> 20,
+            image.getBaseFiles().stream().mapToLong(ImageFile::sizeBytes).sum() >> 20)) {
+      manifest = uploadImage(image, position);
+    }
     Map<String, String> checksums;
     try (var ignored =
         new ProgressReporter("Computing the checksums of the copy", () -> "reading the tables")) {
-      checksums = engine.computeChecksums();
-    }
-    LogPosition position = engine.getPosition();
-    ImageManifest manifest;
-    try (var ignored =
-        new ProgressReporter(
-            "Uploading the image to the certifiers",
-            () -> (uploadedBytes.get() >> 20) + " MB uploaded")) {
-      manifest = uploadImage(engine.openImage(), position);
+      checksums = BlockingReactor.waitForResult(pendingChecksums);
     }
     Map<String, Long> seedCounters = new HashMap<>(counters);
     seedCounters.put(BackupCounters.SEED_VERSION, position.version());

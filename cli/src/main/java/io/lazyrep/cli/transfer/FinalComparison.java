@@ -24,7 +24,7 @@ record FinalComparison(ImportOptions options, SourcePublication publication) {
         SourceDatabase source = options.openSnapshot()) {
       ContentSummary expected = source.summarizeContent(check.summaryNames(), options.jobCount());
       return database
-          .summarizeContent(options.jobCount())
+          .summarizeContent(expected, options.jobCount())
           .compareWithSource(expected, System.out::println);
     }
   }

@@ -138,7 +138,7 @@ record InitialCopy(
     try (var ignored =
         new ProgressReporter("Comparing the copy with the snapshot", () -> "reading the tables")) {
       if (!database
-          .summarizeContent(options.jobCount())
+          .summarizeContent(state.summary(), options.jobCount())
           .selectTables(truncatedNames)
           .compareWithSource(state.summary().selectTables(truncatedNames), System.out::println)) {
         throw new UnresumableImportException("the copy differs from the source's snapshot");

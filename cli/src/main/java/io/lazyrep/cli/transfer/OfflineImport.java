@@ -2,6 +2,7 @@ package io.lazyrep.cli.transfer;
 
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.storage.RecordFiles;
+import io.lazyrep.engine.postgres.importer.ContentSummary;
 import io.lazyrep.engine.postgres.importer.SourceDatabase;
 import io.lazyrep.engine.postgres.importer.StagingDatabase;
 import java.io.IOException;
@@ -56,12 +57,15 @@ public final class OfflineImport {
       RecordFiles.deleteTree(archive);
       database.activateReplication(ImportOptions.createImportedPosition());
     }
-    System.out.println("Comparing the copy with the source");
-    if (!database
-        .summarizeContent(jobCount)
-        .compareWithSource(
-            source.summarizeContent(check.summaryNames(), jobCount), System.out::println)) {
-      throw new CommandException("nothing was imported, because the copy differs from the source");
+    try (var ignored =
+        new ProgressReporter("Comparing the copy with the source", () -> "reading the tables")) {
+      ContentSummary expected = source.summarizeContent(check.summaryNames(), jobCount);
+      if (!database
+          .summarizeContent(expected, jobCount)
+          .compareWithSource(expected, System.out::println)) {
+        throw new CommandException(
+            "nothing was imported, because the copy differs from the source");
+      }
     }
   }
 }

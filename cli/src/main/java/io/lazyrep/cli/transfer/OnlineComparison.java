@@ -1,5 +1,6 @@
 package io.lazyrep.cli.transfer;
 
+import io.lazyrep.engine.postgres.importer.ContentSummary;
 import io.lazyrep.engine.postgres.importer.SourceDatabase;
 import io.lazyrep.engine.postgres.importer.SourcePublication;
 import io.lazyrep.engine.postgres.importer.StagingDatabase;
@@ -128,11 +129,11 @@ record OnlineComparison(
 
   private Map<String, String> findDifferences(SourceDatabase source, Set<String> names)
       throws IOException {
-    Map<String, String> expected =
-        source.summarizeContent(names, options.jobCount()).summariesByName();
+    ContentSummary summary = source.summarizeContent(names, options.jobCount());
+    Map<String, String> expected = summary.summariesByName();
     source.releaseSnapshot();
     Map<String, String> actual =
-        database.summarizeContent(names::contains, options.jobCount()).summariesByName();
+        database.summarizeContent(summary, names::contains, options.jobCount()).summariesByName();
     Map<String, String> differences = new TreeMap<>();
     for (String name : names) {
       if (!Objects.requireNonNull(actual.get(name), name).equals(expected.get(name))) {

@@ -74,7 +74,13 @@ public final class StagingEngine implements AutoCloseable {
   }
 
   Map<String, String> computeChecksums() {
-    return loop.runStep(() -> engine.openSnapshot().thenCompose(EngineSnapshot::computeChecksums));
+    return BlockingReactor.waitForResult(startChecksums());
+  }
+
+  /** Does not block. */
+  CompletableFuture<Map<String, String>> startChecksums() {
+    return loop.startStep(
+        () -> engine.openSnapshot().thenCompose(EngineSnapshot::computeChecksums));
   }
 
   EngineImage openImage() {

@@ -24,10 +24,12 @@ public record ContentSummary(Map<String, String> summariesByName) {
   private static final String SEQUENCE_PREFIX = "sequence ";
 
   /** Returns the query that summarizes each object, by its name. */
-  static Map<String, String> listQueries(SessionFactory sessions) throws IOException {
+  static Map<String, String> listQueries(SessionFactory sessions, RowHash hash) throws IOException {
     Map<String, String> queries = new TreeMap<>();
     try (PsqlSession session = sessions.openSession()) {
-      for (String row : session.queryColumn(PsqlSession.readScript("list-summaries.sql"))) {
+      for (String row :
+          session.queryColumn(
+              hash.replacePlaceholders(PsqlSession.readScript("list-summaries.sql")))) {
         int separatorIndex = row.indexOf('\t');
         queries.put(
             decodeName(row.substring(0, separatorIndex)), row.substring(separatorIndex + 1));
@@ -43,10 +45,11 @@ public record ContentSummary(Map<String, String> summariesByName) {
 
   /** Reads each object in a session of its own, so that no table stays locked. */
   static ContentSummary summarizeObjects(
-      SessionFactory sessions, Predicate<String> isImported, int jobCount) throws IOException {
+      SessionFactory sessions, RowHash hash, Predicate<String> isImported, int jobCount)
+      throws IOException {
     Map<String, String> summaries = new ConcurrentHashMap<>();
     ParallelJobs.runJobs(
-        listQueries(sessions).entrySet(),
+        listQueries(sessions, hash).entrySet(),
         jobCount,
         query -> {
           if (!isImported.test(query.getKey())) {
@@ -54,6 +57,7 @@ public record ContentSummary(Map<String, String> summariesByName) {
             return;
           }
           try (PsqlSession session = sessions.openSession()) {
+            session.executeScript("SET max_parallel_workers_per_gather = " + (jobCount - 1));
             summaries.put(query.getKey(), session.queryValue(query.getValue()));
           }
         });

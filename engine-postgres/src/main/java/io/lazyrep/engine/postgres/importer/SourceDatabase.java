@@ -324,6 +324,7 @@ public final class SourceDatabase implements AutoCloseable {
           reader.executeScript(getSnapshotImport());
           return reader;
         },
+        RowHash.selectForSource(session),
         Set.copyOf(importedNames)::contains,
         jobCount);
   }

@@ -288,7 +288,8 @@ public final class StagingDatabase {
 
   /** Returns the names under which {@link #summarizeContent} lists the tables and sequences. */
   public List<String> listSummaryNames() throws IOException {
-    return List.copyOf(ContentSummary.listQueries(() -> new PsqlSession(programs)).keySet());
+    return List.copyOf(
+        ContentSummary.listQueries(() -> new PsqlSession(programs), RowHash.NATIVE).keySet());
   }
 
   /** Returns those of {@link #listSummaryNames} that stand for {@code tables}. */
@@ -306,14 +307,16 @@ public final class StagingDatabase {
     }
   }
 
-  public ContentSummary summarizeContent(int jobCount) throws IOException {
-    return summarizeContent(name -> true, jobCount);
+  /** Returns a summary that is comparable with {@code source}. */
+  public ContentSummary summarizeContent(ContentSummary source, int jobCount) throws IOException {
+    return summarizeContent(source, name -> true, jobCount);
   }
 
   /** Reads only the objects whose names pass {@code isIncluded}. */
-  public ContentSummary summarizeContent(Predicate<String> isIncluded, int jobCount)
-      throws IOException {
-    return ContentSummary.summarizeObjects(() -> new PsqlSession(programs), isIncluded, jobCount);
+  public ContentSummary summarizeContent(
+      ContentSummary source, Predicate<String> isIncluded, int jobCount) throws IOException {
+    return ContentSummary.summarizeObjects(
+        () -> new PsqlSession(programs), RowHash.detectHash(source), isIncluded, jobCount);
   }
 
   /** Creates the roles, suspends the capture of DDL, and returns the arguments of pg_restore. */
