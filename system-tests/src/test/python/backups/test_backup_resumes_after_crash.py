@@ -1,6 +1,6 @@
-"""A certifier that crashes during a base backup continues that backup, and a replica can be rebuilt from it.
+"""A base backup continues after a crash of its certifier or its source, and a replica can be rebuilt from it.
 
-Former cause: BackupManager deleted every incomplete image that the log did not name.
+Former causes: BackupManager deleted every incomplete image that the log did not name, and a new image used none of its blocks.
 """
 
 import glob
@@ -38,5 +38,27 @@ def test_backup_resumes_after_crash(cluster):
     delete_data(cluster, "replica-2")
     start_nodes(cluster, "replica-2")
     assert execute_with_retry(cluster, "SELECT count(*) FROM events", 120, replica=2)[0] == [(41,)]
+    assert "copying the data from certifier-1" in read_log(cluster, "replica-2")
+    cluster.run_command("verify")
+
+
+@pytest.mark.cluster(replicas=2, dispatchers=1, settings=BACKUP_SETTINGS | {"backup.rate_mb_per_second": 1})
+def test_backup_resumes_after_crash_of_source(cluster):
+    grow_log(cluster)
+    # The backup then waits for two minutes.
+    wait_for_result(lambda: measure_copied_bytes(cluster) > 17 << 20, "the copy of 17 MB")
+    [source_id] = re.findall(r"taking backup \S+ from (\S+)", read_log(cluster, "certifier-1"))
+    kill_nodes(cluster, source_id)
+    cluster.retry_transaction("ALTER TABLE events ADD is_changed boolean; UPDATE events SET is_changed = true")
+    start_nodes(cluster, source_id)
+
+    wait_for_result(lambda: "stored backup" in read_log(cluster, "certifier-1"), "a backup")
+    log = read_log(cluster, "certifier-1")
+    assert sum(map(int, re.findall(r"(\d+) MB of the earlier copy were unchanged", log))) > 8, "the backup has started over"
+
+    kill_nodes(cluster, "replica-2")
+    delete_data(cluster, "replica-2")
+    start_nodes(cluster, "replica-2")
+    assert execute_with_retry(cluster, "SELECT count(is_changed) FROM events", 120, replica=2)[0] == [(40,)]
     assert "copying the data from certifier-1" in read_log(cluster, "replica-2")
     cluster.run_command("verify")

@@ -89,9 +89,10 @@ public final class CertifierSettings {
   public static final Setting<Integer> BACKUP_RATE_MB =
       Setting.ofInt(
           "backup.rate_mb_per_second",
-          32,
-          1,
-          "The fastest rate at which a certifier copies a new backup. Rebuilds are not limited.");
+          0,
+          0,
+          "The fastest rate at which a certifier copies a new backup. With 0, it is 32 while"
+              + " transactions commit, and otherwise unlimited. Rebuilds are not limited.");
 
   public static final List<Setting<?>> ALL =
       Stream.<Setting<?>>concat(

@@ -88,6 +88,27 @@ class RebuildTest {
   }
 
   @Test
+  void keepsTheUnchangedBlocksAfterARestartOfTheSource() throws IOException {
+    source.imageBytes = IMAGE_BYTES;
+    target.requestRebuild(new RebuildCause("a test asked", RebuildCause.Kind.DAMAGED));
+    assertThat(
+            network.runUntil(
+                () -> target.getStatus().detail().contains("copied 64 of 100 MB"), TIMEOUT))
+        .isTrue();
+    // A second name keeps the file's inode from being reused.
+    Path copiedFile =
+        Files.createLink(
+            directory.resolve("copied"), directory.resolve("replica-2/rebuild-image/files/data"));
+    ReplicaAgent rebuilding = target;
+    startReplica("replica-1");
+    targetEngine.imageBytes = IMAGE_BYTES;
+    target = rebuilding;
+    waitForRebuild();
+
+    assertThat(Files.isSameFile(copiedFile, directory.resolve("replica-2/engine/data"))).isTrue();
+  }
+
+  @Test
   void keepsTheDataOfAnotherHistory() throws IOException {
     target.requestRebuild(
         new RebuildCause("the log has another history", RebuildCause.Kind.OTHER_HISTORY));

@@ -53,9 +53,6 @@ public final class BackupManager {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
   private static final Duration FETCH_RETRY_DELAY = Duration.ofSeconds(1);
 
-  /** The Raft log shares the disk, and its syncs wait behind these. */
-  private static final long SYNC_INTERVAL_BYTES = 4 << 20;
-
   private final Reactor reactor;
   private final String nodeId;
   private final Supplier<ClusterConfig> cluster;
@@ -117,11 +114,9 @@ public final class BackupManager {
     this.disk = disk;
     client = new RemoteCertifierClient(reactor, cluster.get());
     failures = metrics.counter("lazyrep.certifier.backup_failures");
-    pace =
-        new ImageDownload.Pace(
-            (long) cluster.get().get(CertifierSettings.BACKUP_RATE_MB) << 20, SYNC_INTERVAL_BYTES);
     nextFetchNanoTime = reactor.getNanoTime();
     schedule = new BackupSchedule(cluster.get(), nextFetchNanoTime);
+    pace = schedule.createPace(reactor::getNanoTime);
     sizeEstimate = new BackupSizeEstimate(reactor);
     Gauge.builder("lazyrep.certifier.backup_failing", () -> isFailing ? 1 : 0).register(metrics);
     Gauge.builder("lazyrep.certifier.backup_overdue", () -> isOverdue ? 1 : 0).register(metrics);
@@ -160,6 +155,7 @@ public final class BackupManager {
       return;
     }
     CertifierService.View view = service.getView();
+    schedule.recordVersion(view.committedVersion(), reactor.getNanoTime());
     StorageState storage = view.storage();
     BackupInfo backup = storage.backup();
     BackupInfo candidate = storage.candidate();

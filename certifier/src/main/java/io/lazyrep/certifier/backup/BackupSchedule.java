@@ -3,10 +3,12 @@ package io.lazyrep.certifier.backup;
 import io.lazyrep.certifier.CertifierSettings;
 import io.lazyrep.certifier.service.CertifierService;
 import io.lazyrep.core.backup.BackupInfo;
+import io.lazyrep.core.backup.ImageDownload;
 import io.lazyrep.core.config.ClusterConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +22,18 @@ final class BackupSchedule {
   /** The time for a follower to notice a backup, and to report its copy. */
   private static final long REPORT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** The rate of a copy beside commits, unless one is configured. */
+  private static final int DEFAULT_RATE_MB = 32;
+
+  /** The Raft log shares the disk, and its syncs wait behind these. */
+  private static final long SYNC_INTERVAL_BYTES = 4 << 20;
+
+  /** After this time without a commit, a copy competes with none. */
+  private static final long IDLE_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final ClusterConfig config;
+  private long committedVersion;
+  private long lastCommitNanoTime;
   private long nextBackupNanoTime;
   private long retryDelayNanos = MIN_RETRY_NANOS;
   private int failureCount;
@@ -31,6 +44,28 @@ final class BackupSchedule {
   BackupSchedule(ClusterConfig config, long nowNanos) {
     this.config = config;
     nextBackupNanoTime = nowNanos;
+    lastCommitNanoTime = nowNanos;
+  }
+
+  void recordVersion(long version, long nowNanos) {
+    if (version != committedVersion) {
+      committedVersion = version;
+      lastCommitNanoTime = nowNanos;
+    }
+  }
+
+  /** Unless a rate is configured, it limits a copy only while transactions commit. */
+  ImageDownload.Pace createPace(LongSupplier nanoClock) {
+    boolean isAutomatic = config.get(CertifierSettings.BACKUP_RATE_MB) == 0;
+    return new ImageDownload.Pace(
+        getBytesPerSecond(),
+        SYNC_INTERVAL_BYTES,
+        () -> isAutomatic && nanoClock.getAsLong() - lastCommitNanoTime >= IDLE_NANOS);
+  }
+
+  private long getBytesPerSecond() {
+    int rateMb = config.get(CertifierSettings.BACKUP_RATE_MB);
+    return (long) (rateMb == 0 ? DEFAULT_RATE_MB : rateMb) << 20;
   }
 
   /**
@@ -108,11 +143,11 @@ final class BackupSchedule {
   boolean isFetchDeferred(BackupInfo candidate, long nowNanos) {
     if (!candidate.equals(deferredBackup)) {
       deferredBackup = candidate;
-      long bytesPerSecond = (long) config.get(CertifierSettings.BACKUP_RATE_MB) << 20;
       deferralEndNanoTime =
           nowNanos
               + REPORT_NANOS
-              + TimeUnit.MILLISECONDS.toNanos(2 * candidate.sizeBytes() * 1000 / bytesPerSecond);
+              + TimeUnit.MILLISECONDS.toNanos(
+                  2 * candidate.sizeBytes() * 1000 / getBytesPerSecond());
     }
     return nowNanos - deferralEndNanoTime < 0;
   }

@@ -102,11 +102,24 @@ public final class BackupStore implements ImageConnection.Handler {
         .thenCompose(
             checked ->
                 disk.supply(() -> ImageDirectory.create(resolveImage(manifest.id()), manifest)))
+        .thenApply(this::addImage);
+  }
+
+  /** Like {@link #createImage}, with the files of the incomplete {@code partial}. */
+  CompletableFuture<ImageDirectory> recycleImage(ImageDirectory partial, ImageManifest manifest) {
+    return requireSpace(manifest.getSizeBytes() - partial.estimateDurableBytes())
+        .thenCompose(
+            checked -> disk.supply(() -> partial.recycle(resolveImage(manifest.id()), manifest)))
         .thenApply(
             image -> {
-              images.put(manifest.id(), image);
-              return image;
+              images.remove(partial.getManifest().id());
+              return addImage(image);
             });
+  }
+
+  private ImageDirectory addImage(ImageDirectory image) {
+    images.put(image.getManifest().id(), image);
+    return image;
   }
 
   void deleteImage(String id) {
@@ -154,11 +167,9 @@ public final class BackupStore implements ImageConnection.Handler {
       return CompletableFuture.completedFuture(
           new ImageResponse.Offer(false, false, false, List.of(), backups));
     } else if (request instanceof ImageRequest.Read read) {
-      ImageDirectory image = images.get(read.imageId());
-      if (image == null || read.blockIndex() >= image.getDurableBlocks()) {
-        throw new ImageTransferException("it does not hold backup " + read.imageId());
-      }
-      return readBlock(image, read.blockIndex());
+      return readDurableBlock(read.imageId(), read.blockIndex());
+    } else if (request instanceof ImageRequest.ReadIfChanged read) {
+      return readDurableBlock(read.imageId(), read.blockIndex()).thenApply(read::createResponse);
     } else if (request instanceof ImageRequest.StoreManifest upload) {
       return storeSeedManifest(upload.manifest()).thenApply(ignored -> new ImageResponse.Done());
     } else if (request instanceof ImageRequest.Write write) {
@@ -173,6 +184,14 @@ public final class BackupStore implements ImageConnection.Handler {
       return CompletableFuture.completedFuture(new ImageResponse.Done());
     }
     throw new ImageTransferException("a certifier only serves stored backups");
+  }
+
+  private CompletableFuture<ImageResponse.Block> readDurableBlock(String id, long blockIndex) {
+    ImageDirectory image = images.get(id);
+    if (image == null || blockIndex >= image.getDurableBlocks()) {
+      throw new ImageTransferException("it does not hold backup " + id);
+    }
+    return readBlock(image, blockIndex);
   }
 
   /** A new upload discards the interrupted ones, which could otherwise fill the disk. */

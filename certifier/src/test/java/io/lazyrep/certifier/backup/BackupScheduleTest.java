@@ -3,6 +3,7 @@ package io.lazyrep.certifier.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.backup.BackupInfo;
+import io.lazyrep.core.backup.ImageDownload;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.writeset.LogPosition;
@@ -34,6 +35,17 @@ class BackupScheduleTest {
     assertThat(schedule.computeIntervalBytes(null, Long.MAX_VALUE)).isEqualTo(1 << 30);
     assertThat(schedule.computeIntervalBytes(null, 100 << 20)).isEqualTo(100 << 20);
     assertThat(schedule.computeIntervalBytes(null, -1)).isEqualTo(32 << 20);
+  }
+
+  @Test
+  void defaultRateAppliesOnlyWhileTransactionsCommit() {
+    long nowNanos = Duration.ofSeconds(10).toNanos();
+    ImageDownload.Pace pace = schedule.createPace(() -> nowNanos);
+    assertThat(pace.bytesPerSecond()).isEqualTo(32 << 20);
+    schedule.recordVersion(0, nowNanos);
+    assertThat(pace.isExempt().getAsBoolean()).isTrue();
+    schedule.recordVersion(1, nowNanos);
+    assertThat(pace.isExempt().getAsBoolean()).isFalse();
   }
 
   /** At the default rate, 320 MB take 10 s. */

@@ -48,13 +48,14 @@ public final class ImageCopy {
    */
   public CompletableFuture<Void> copyImage(Supplier<CompletableFuture<Void>> capture) {
     if (target.getManifest().position() != null) {
-      return copyListedFiles();
+      return copyFinalFiles();
     }
-    return disk.supply(target::openLog)
+    return disk.perform(() -> target.recordSource(source.getNodeId()))
+        .thenCompose(recorded -> disk.supply(target::openLog))
         .thenCompose(
             log -> {
               copyLog(log);
-              copyListedFiles()
+              ImageDownload.copyBlocks(scheduler, disk, source, target, pace)
                   .thenCompose(copied -> source.call(new ImageRequest.EndBaseCopy(imageId)))
                   .thenCompose(ended -> capture.get())
                   .thenAccept(captureEnd::complete)
@@ -66,11 +67,12 @@ public final class ImageCopy {
                   .thenCompose(
                       manifest -> disk.perform(() -> target.completeManifest(manifest, log)));
             })
-        .thenCompose(completed -> copyListedFiles());
+        .thenCompose(completed -> copyFinalFiles());
   }
 
-  private CompletableFuture<Void> copyListedFiles() {
-    return ImageDownload.copyBlocks(scheduler, disk, source, target, pace);
+  /** The source releases no log file meanwhile. */
+  private CompletableFuture<Void> copyFinalFiles() {
+    return ImageDownload.copyBlocks(scheduler, disk, source, target, pace.withoutRateLimit());
   }
 
   /** Repeats itself until {@link #captureEnd}. A resumed copy can lack blocks of listed files. */
@@ -108,13 +110,7 @@ public final class ImageCopy {
   }
 
   private CompletableFuture<Void> copyLogFiles(ImageDirectory log) {
-    return ImageDownload.copyBlocks(
-        scheduler,
-        disk,
-        source,
-        log,
-        pace.withoutRateLimit(),
-        blockIndex -> new ImageRequest.ReadLog(imageId, blockIndex));
+    return ImageDownload.copyLogBlocks(scheduler, disk, source, log, pace.withoutRateLimit());
   }
 
   private @Nullable Void fail(Throwable failure) {

@@ -10,10 +10,14 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A local copy of an image, complete or not: the tree {@code files}, the checksum of each block in
@@ -31,6 +35,10 @@ public final class ImageDirectory {
     }
   }
 
+  /** The replica from which the copy is taken. */
+  record Source(String nodeId) {}
+
+  private static final String SOURCE = "source";
   private static final String PROGRESS = "progress";
   private static final String CHECKSUMS = "checksums";
   private static final String LOG = "log";
@@ -38,6 +46,7 @@ public final class ImageDirectory {
   private final Path directory;
   private final Set<Path> unsyncedPaths = new LinkedHashSet<>();
   private volatile State state;
+  private volatile @Nullable String sourceId;
 
   private ImageDirectory(Path directory, Progress progress) {
     this.directory = directory;
@@ -47,6 +56,47 @@ public final class ImageDirectory {
   /** Replaces whatever {@code directory} holds with a copy that has no blocks yet. */
   public static ImageDirectory create(Path directory, ImageManifest manifest) throws IOException {
     delete(directory);
+    return createInPlace(directory, manifest);
+  }
+
+  /**
+   * Like {@link #create}, but consumes this copy. The files that both manifests list keep their
+   * bytes, so that a download can omit the blocks that are unchanged.
+   */
+  public ImageDirectory recycle(Path newDirectory, ImageManifest manifest) throws IOException {
+    Files.deleteIfExists(directory.resolve(PROGRESS));
+    RecordFiles.syncPath(directory);
+    for (Path entry : RecordFiles.listDirectory(directory)) {
+      if (!entry.equals(getFilesDirectory())) {
+        RecordFiles.deleteTree(entry);
+      }
+    }
+    Map<Path, ImageFile> filesByPath = new HashMap<>();
+    manifest.files().forEach(file -> filesByPath.put(resolveFile(file.path()), file));
+    removeUnlistedBytes(getFilesDirectory().normalize(), filesByPath);
+    Files.move(directory, newDirectory);
+    return createInPlace(newDirectory, manifest);
+  }
+
+  private static void removeUnlistedBytes(Path parent, Map<Path, ImageFile> filesByPath)
+      throws IOException {
+    for (Path path : RecordFiles.listDirectory(parent)) {
+      ImageFile file = filesByPath.get(path);
+      if (file == null || file.isDirectory() != Files.isDirectory(path)) {
+        RecordFiles.deleteTree(path);
+      } else if (file.isDirectory()) {
+        removeUnlistedBytes(path, filesByPath);
+      } else if (Files.size(path) > file.sizeBytes()) {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
+          channel.truncate(file.sizeBytes()).force(true);
+        }
+      }
+    }
+    RecordFiles.syncPath(parent);
+  }
+
+  private static ImageDirectory createInPlace(Path directory, ImageManifest manifest)
+      throws IOException {
     ImageDirectory image = new ImageDirectory(directory, new Progress(manifest, 0));
     image.unsyncedPaths.add(Files.createDirectories(image.getFilesDirectory()));
     image.unsyncedPaths.add(Files.createFile(directory.resolve(CHECKSUMS)));
@@ -59,9 +109,13 @@ public final class ImageDirectory {
   /** Returns nothing if {@code directory} has no intact manifest. */
   public static Optional<ImageDirectory> open(Path directory) throws IOException {
     try {
-      return Optional.of(
+      ImageDirectory image =
           new ImageDirectory(
-              directory, RecordFiles.readRecord(directory.resolve(PROGRESS), Progress.class)));
+              directory, RecordFiles.readRecord(directory.resolve(PROGRESS), Progress.class));
+      if (!image.isComplete() && Files.exists(directory.resolve(SOURCE))) {
+        image.sourceId = RecordFiles.readRecord(directory.resolve(SOURCE), Source.class).nodeId();
+      }
+      return Optional.of(image);
     } catch (NoSuchFileException | CorruptFileException unusable) {
       return Optional.empty();
     }
@@ -77,6 +131,16 @@ public final class ImageDirectory {
 
   public Path getFilesDirectory() {
     return directory.resolve("files");
+  }
+
+  /** Returns the replica of an incomplete copy, or null if it is that of a stored backup. */
+  public @Nullable String getSourceId() {
+    return sourceId;
+  }
+
+  void recordSource(String nodeId) throws IOException {
+    RecordFiles.writeRecord(directory.resolve(SOURCE), Source.class, new Source(nodeId));
+    sourceId = nodeId;
   }
 
   public ImageManifest getManifest() {
@@ -169,10 +233,43 @@ public final class ImageDirectory {
       throw new ImageTransferException("block " + blockIndex + " was damaged in transit");
     }
     writeRange(resolveFile(block.path()), block.offset(), content.bytes());
+    keepBlock(blockIndex, content.checksum());
+  }
+
+  /** Returns the indexes of the blocks that are not durable, but whose range of bytes exists. */
+  BitSet findExistingBlocks() {
+    BitSet indexes = new BitSet();
+    String path = "";
+    long sizeBytes = 0;
+    for (long index = getDurableBlocks(); index < getBlockCount(); index++) {
+      BlockLayout.Block block = state.layout().getBlock(index);
+      if (!block.path().equals(path)) {
+        path = block.path();
+        sizeBytes = resolveFile(path).toFile().length();
+      }
+      indexes.set(Math.toIntExact(index), block.offset() + block.length() <= sizeBytes);
+    }
+    return indexes;
+  }
+
+  /** Returns the digest of an existing block. That of an unreadable one equals no other. */
+  byte[] computeDigest(long blockIndex) {
+    BlockLayout.Block block = state.layout().getBlock(blockIndex);
+    try {
+      byte[] bytes = readRange(resolveFile(block.path()), block.offset(), block.length());
+      return ImageResponse.Block.of(bytes).computeDigest();
+    } catch (IOException unreadable) {
+      return new byte[0];
+    }
+  }
+
+  /** Like {@link #writeBlock}, for a block whose bytes are in its file. */
+  void keepBlock(long blockIndex, int checksum) throws IOException {
+    unsyncedPaths.add(resolveFile(state.layout().getBlock(blockIndex).path()));
     writeRange(
         directory.resolve(CHECKSUMS),
         blockIndex * Integer.BYTES,
-        ByteBuffer.allocate(Integer.BYTES).putInt(content.checksum()).array());
+        ByteBuffer.allocate(Integer.BYTES).putInt(checksum).array());
   }
 
   /** The first {@code blockCount} blocks must have been written. */

@@ -4,15 +4,22 @@ import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.storage.DiskQueue;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies the blocks that an {@link ImageDirectory} lacks, a fixed number at a time, so that the
- * source's disk, the network and the local disk work at once and memory stays bounded.
+ * source's disk, the network and the local disk work at once and memory stays bounded. Bytes that
+ * an earlier copy has left are compared with the source's, and count for no rate if they are equal.
  */
 public final class ImageDownload {
+  private static final Logger LOG = LoggerFactory.getLogger(ImageDownload.class);
+
   static final int BLOCKS_IN_FLIGHT = 16;
 
   /** How much of a timer's lateness is made up for. */
@@ -23,12 +30,21 @@ public final class ImageDownload {
    *
    * @param syncIntervalBytes what an interruption can lose. Small syncs delay other writers of the
    *     same disk less, and large ones are faster.
+   * @param isExempt whether {@link #UNLIMITED} applies instead at the moment
    */
-  public record Pace(long bytesPerSecond, long syncIntervalBytes) {
+  public record Pace(long bytesPerSecond, long syncIntervalBytes, BooleanSupplier isExempt) {
     public static final Pace UNLIMITED = new Pace(Long.MAX_VALUE, 64 << 20);
 
+    public Pace(long bytesPerSecond, long syncIntervalBytes) {
+      this(bytesPerSecond, syncIntervalBytes, () -> false);
+    }
+
     public Pace withoutRateLimit() {
-      return new Pace(Long.MAX_VALUE, syncIntervalBytes);
+      return new Pace(Long.MAX_VALUE, syncIntervalBytes, isExempt);
+    }
+
+    private Pace selectCurrent() {
+      return isExempt.getAsBoolean() ? UNLIMITED : this;
     }
   }
 
@@ -38,11 +54,13 @@ public final class ImageDownload {
   private final ImageDirectory target;
   private final Pace pace;
   private final LongFunction<ImageRequest> readRequests;
+  private final BitSet existingBlocks;
   private final BlockLayout layout;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private long nextBlockIndex;
   private long writtenBlocks;
   private long unsyncedBytes;
+  private long unchangedBytes;
   private long nextRequestNanoTime;
   private boolean isDelayed;
 
@@ -58,8 +76,10 @@ public final class ImageDownload {
       ImageClient source,
       ImageDirectory target,
       Pace pace,
-      LongFunction<ImageRequest> readRequests) {
+      LongFunction<ImageRequest> readRequests,
+      BitSet existingBlocks) {
     this.readRequests = readRequests;
+    this.existingBlocks = existingBlocks;
     this.scheduler = scheduler;
     this.disk = disk;
     this.source = source;
@@ -75,26 +95,26 @@ public final class ImageDownload {
   public static CompletableFuture<Void> copyBlocks(
       Scheduler scheduler, DiskQueue disk, ImageClient source, ImageDirectory target, Pace pace) {
     String imageId = target.getManifest().id();
-    return copyBlocks(
-        scheduler,
-        disk,
-        source,
-        target,
-        pace,
-        blockIndex -> new ImageRequest.Read(imageId, blockIndex));
+    LongFunction<ImageRequest> readRequests = index -> new ImageRequest.Read(imageId, index);
+    return disk.supply(target::findExistingBlocks)
+        .thenCompose(
+            existing ->
+                new ImageDownload(scheduler, disk, source, target, pace, readRequests, existing)
+                    .start());
   }
 
-  /** {@code readRequests} creates the request for a block index. */
-  static CompletableFuture<Void> copyBlocks(
-      Scheduler scheduler,
-      DiskQueue disk,
-      ImageClient source,
-      ImageDirectory target,
-      Pace pace,
-      LongFunction<ImageRequest> readRequests) {
-    ImageDownload download = new ImageDownload(scheduler, disk, source, target, pace, readRequests);
-    download.requestBlocks();
-    return download.result;
+  /** Like {@link #copyBlocks}, for the copy of the engine's {@code log}. */
+  static CompletableFuture<Void> copyLogBlocks(
+      Scheduler scheduler, DiskQueue disk, ImageClient source, ImageDirectory log, Pace pace) {
+    String imageId = log.getManifest().id();
+    LongFunction<ImageRequest> readRequests = index -> new ImageRequest.ReadLog(imageId, index);
+    return new ImageDownload(scheduler, disk, source, log, pace, readRequests, new BitSet())
+        .start();
+  }
+
+  private CompletableFuture<Void> start() {
+    requestBlocks();
+    return result;
   }
 
   /** Returns text such as "12 of 300 MB". */
@@ -107,6 +127,9 @@ public final class ImageDownload {
 
   private void requestBlocks() {
     if (writtenBlocks == target.getBlockCount()) {
+      if (unchangedBytes > 0) {
+        LOG.info("{} MB of the earlier copy were unchanged", unchangedBytes >> 20);
+      }
       result.complete(null);
     }
     while (!result.isDone()
@@ -128,18 +151,40 @@ public final class ImageDownload {
     }
   }
 
-  private void requestBlock(long blockIndex) {
-    // Counted at the request. Counted on arrival, a whole window would travel as one burst.
+  private CompletableFuture<? extends ImageResponse> fetchBlock(long blockIndex) {
+    if (!existingBlocks.get(Math.toIntExact(blockIndex))) {
+      // Counted at the request. Counted on arrival, a whole window would travel as one burst.
+      delayNextRequest(blockIndex);
+      return source.call(readRequests.apply(blockIndex), ImageResponse.Block.class);
+    }
+    String imageId = target.getManifest().id();
+    return disk.supply(() -> target.computeDigest(blockIndex))
+        .thenCompose(
+            digest ->
+                source.call(
+                    new ImageRequest.ReadIfChanged(imageId, blockIndex, digest),
+                    ImageResponse.class))
+        .whenComplete(
+            (response, failure) -> {
+              if (response instanceof ImageResponse.Block) {
+                delayNextRequest(blockIndex);
+              }
+            });
+  }
+
+  private void delayNextRequest(long blockIndex) {
     long now = scheduler.getNanoTime();
     nextRequestNanoTime =
         now
             + Math.max(-MAX_CATCH_UP_NANOS, nextRequestNanoTime - now)
             + TimeUnit.SECONDS.toNanos(layout.getBlock(blockIndex).length())
-                / pace.bytesPerSecond();
+                / pace.selectCurrent().bytesPerSecond();
+  }
+
+  private void requestBlock(long blockIndex) {
     lastSubmission =
         lastSubmission.thenAcceptBoth(
-            source.call(readRequests.apply(blockIndex), ImageResponse.Block.class),
-            (ignored, block) -> writeBlock(blockIndex, block));
+            fetchBlock(blockIndex), (ignored, response) -> writeBlock(blockIndex, response));
     lastSubmission.exceptionally(
         failure -> {
           result.completeExceptionally(failure);
@@ -147,14 +192,16 @@ public final class ImageDownload {
         });
   }
 
-  private void writeBlock(long blockIndex, ImageResponse.Block block) {
-    int length = block.bytes().length;
+  private void writeBlock(long blockIndex, ImageResponse response) {
+    int length = layout.getBlock(blockIndex).length();
+    unchangedBytes += response instanceof ImageResponse.Unchanged ? length : 0;
     unsyncedBytes += length;
     boolean isSyncDue =
-        unsyncedBytes >= pace.syncIntervalBytes() || blockIndex + 1 == target.getBlockCount();
+        unsyncedBytes >= pace.selectCurrent().syncIntervalBytes()
+            || blockIndex + 1 == target.getBlockCount();
     unsyncedBytes = isSyncDue ? 0 : unsyncedBytes;
     disk.run(
-        () -> writeOnDiskThread(blockIndex, block, isSyncDue),
+        () -> writeOnDiskThread(blockIndex, response, isSyncDue),
         () -> {
           writtenBlocks++;
           requestBlocks();
@@ -162,11 +209,15 @@ public final class ImageDownload {
         result::completeExceptionally);
   }
 
-  private void writeOnDiskThread(long blockIndex, ImageResponse.Block block, boolean isSyncDue)
+  private void writeOnDiskThread(long blockIndex, ImageResponse response, boolean isSyncDue)
       throws IOException {
     if (!hasWriteFailed) {
       hasWriteFailed = true;
-      target.writeBlock(blockIndex, block);
+      if (response instanceof ImageResponse.Unchanged unchanged) {
+        target.keepBlock(blockIndex, unchanged.checksum());
+      } else {
+        target.writeBlock(blockIndex, (ImageResponse.Block) response);
+      }
       if (isSyncDue) {
         target.syncBlocks(blockIndex + 1);
       }

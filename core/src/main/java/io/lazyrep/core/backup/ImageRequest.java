@@ -1,6 +1,7 @@
 package io.lazyrep.core.backup;
 
 import io.lazyrep.core.runtime.Protocol;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,4 +76,16 @@ public sealed interface ImageRequest {
 
   /** Answered by a replica in service with an {@link ImageResponse.Size}. */
   record MeasureSize() implements ImageRequest {}
+
+  /**
+   * Like {@link Read}, but answered with {@link ImageResponse.Unchanged} if the block has {@code
+   * digest}, which is that of the receiver's bytes.
+   */
+  record ReadIfChanged(String imageId, long blockIndex, byte[] digest) implements ImageRequest {
+    public ImageResponse createResponse(ImageResponse.Block block) {
+      return Arrays.equals(digest, block.computeDigest())
+          ? new ImageResponse.Unchanged(block.checksum())
+          : block;
+    }
+  }
 }

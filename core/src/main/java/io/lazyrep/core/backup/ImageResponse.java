@@ -2,6 +2,8 @@ package io.lazyrep.core.backup;
 
 import io.lazyrep.core.storage.RecordFiles;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.List;
 
@@ -43,6 +45,15 @@ public sealed interface ImageResponse {
     public boolean isIntact() {
       return checksum == of(bytes).checksum();
     }
+
+    /** Among the blocks of 300 GB, {@code checksum} would sometimes miss a change. */
+    byte[] computeDigest() {
+      try {
+        return MessageDigest.getInstance("SHA-256").digest(bytes);
+      } catch (NoSuchAlgorithmException exception) {
+        throw new IllegalStateException("every JVM has SHA-256", exception);
+      }
+    }
   }
 
   record Checksums(TableChecksums checksums) implements ImageResponse {}
@@ -56,4 +67,7 @@ public sealed interface ImageResponse {
 
   /** The size of the base files of an image that is opened now, or 0 if it is unknown. */
   record Size(long sizeBytes) implements ImageResponse {}
+
+  /** Replaces a {@link Block} whose bytes the receiver has. */
+  record Unchanged(int checksum) implements ImageResponse {}
 }

@@ -38,6 +38,7 @@ class ImageCopyTest {
   private final SimulatedNetwork network = new SimulatedNetwork(1);
   private ImageManifest manifest = BASE;
   private int releasedCount;
+  private long lastReleaseNanos;
 
   @ParameterizedTest
   @ValueSource(longs = {0, 1003, 4500, 12_000})
@@ -58,6 +59,9 @@ class ImageCopyTest {
     assertThat(network.runUntil(copy::isDone, TIMEOUT)).isTrue();
 
     assertThat(copy).isCompleted();
+    assertThat(Duration.ofNanos(network.getNanoTime() - lastReleaseNanos))
+        .as("the simulated time in which the source has released no log file")
+        .isLessThan(Duration.ofSeconds(1));
     assertThat(releasedCount).isGreaterThan(LAST_LOG_INDEX + 1);
     ImageDirectory image = ImageDirectory.open(directory).orElseThrow();
     assertThat(image.isComplete()).isTrue();
@@ -93,6 +97,7 @@ class ImageCopyTest {
   private ImageResponse answerRequest(ImageRequest request) {
     if (request instanceof ImageRequest.ListLog list) {
       releasedCount = list.durableFileCount();
+      lastReleaseNanos = network.getNanoTime();
       return new ImageResponse.LogFiles(
           LOG_FILES.subList(
               releasedCount, (int) Duration.ofNanos(network.getNanoTime()).toSeconds()));

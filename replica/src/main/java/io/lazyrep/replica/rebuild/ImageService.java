@@ -106,6 +106,9 @@ public final class ImageService {
     public CompletableFuture<? extends ImageResponse> handleRequest(ImageRequest request) {
       if (request instanceof ImageRequest.Read read) {
         return runStep(read.imageId(), session -> session.readBlock(read.blockIndex(), readWorker));
+      } else if (request instanceof ImageRequest.ReadIfChanged read) {
+        return runStep(read.imageId(), session -> session.readBlock(read.blockIndex(), readWorker))
+            .thenApplyAsync(block -> read.createResponse((ImageResponse.Block) block), readWorker);
       } else if (request instanceof ImageRequest.ReadLog read) {
         return runStep(
             read.imageId(), session -> session.readLogBlock(read.blockIndex(), readWorker));

@@ -89,7 +89,11 @@ final class RebuildFiles {
 
   /** The old data stays until the copy is complete, unless the disk cannot hold both. */
   ImageDirectory createImage(ImageManifest manifest, RebuildCause cause) throws IOException {
-    ImageDirectory image = ImageDirectory.create(imageDirectory, manifest);
+    Optional<ImageDirectory> partial = openImage();
+    ImageDirectory image =
+        partial.isPresent()
+            ? partial.get().recycle(imageDirectory, manifest)
+            : ImageDirectory.create(imageDirectory, manifest);
     if (Files.getFileStore(imageDirectory).getUsableSpace() < 2 * manifest.getSizeBytes()) {
       removeOldData(cause);
     }

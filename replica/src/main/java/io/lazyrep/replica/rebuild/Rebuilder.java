@@ -46,8 +46,13 @@ public final class Rebuilder {
   private static final Logger LOG = LoggerFactory.getLogger(Rebuilder.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  /** How often the source of an incomplete copy may be absent before the copy is discarded. */
-  private static final int MAX_SOURCE_ABSENCES = 5;
+  /** How often the source of an incomplete copy may be absent before another one is chosen. */
+  private static final int MIN_SOURCE_ABSENCES = 5;
+
+  /** Beyond that, the wait lasts as long as copying those blocks again would take at this rate. */
+  private static final long COPY_BYTES_PER_SECOND = 100 << 20;
+
+  private static final long MAX_WAIT_SECONDS = 600;
 
   /** What a version that this replica cannot apply says about a peer that has applied it. */
   public enum PeerVerdict {
@@ -253,8 +258,21 @@ public final class Rebuilder {
         LOG.info("resuming the copy at {}", ImageDownload.describeProgress(partial.get()));
         return new Transfer(cause, holderId.get(), needsWitness, listener)
             .resumeCopy(partial.get());
-      } else if (holderIds.isEmpty() && ++sourceAbsences <= MAX_SOURCE_ABSENCES) {
-        throw new ImageTransferException("waiting for the source of the incomplete copy");
+      } else if (holderIds.isEmpty()) {
+        // Another peer has the same rows in other pages.
+        String formerId = partial.get().getSourceId();
+        if (formerId != null
+            && selector.canResume(formerId)
+            && sources.contains(new Peer(formerId, true))) {
+          return new Transfer(cause, formerId, true, listener).copyPeer();
+        }
+        Offer offer = formerId == null ? null : offers.get(formerId);
+        boolean canReturn = offer == null || !(offer.isServing() || offer.isRebuilding());
+        long copySeconds =
+            canReturn ? partial.get().estimateDurableBytes() / COPY_BYTES_PER_SECOND : 0;
+        if (++sourceAbsences <= MIN_SOURCE_ABSENCES + Math.min(copySeconds, MAX_WAIT_SECONDS)) {
+          throw new ImageTransferException("waiting for the source of the incomplete copy");
+        }
       }
     }
     if (sources.isEmpty()) {
