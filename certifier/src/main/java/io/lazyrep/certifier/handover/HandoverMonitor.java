@@ -60,6 +60,9 @@ public final class HandoverMonitor {
   private long nextAttemptNanos;
   private long retryDelayNanos;
 
+  /** The successor of the last attempt, if that has not changed the leader. */
+  private String failedSuccessorId = "";
+
   /** Present once the node is about to stop. */
   private @Nullable CompletableFuture<Void> resignation;
 
@@ -103,6 +106,7 @@ public final class HandoverMonitor {
     if (currentId != null && !currentId.equals(leaderId)) {
       leaderId = currentId;
       comparison = currentId.equals(nodeId) ? null : new LeaderComparison(currentId, peerIds);
+      failedSuccessorId = "";
       startCooldown();
     }
     if (comparison != null) {
@@ -122,6 +126,7 @@ public final class HandoverMonitor {
       // An attempt that fails delays commits, so each further one waits twice as long.
       nextAttemptNanos = reactor.getNanoTime() + retryDelayNanos;
       retryDelayNanos = Math.min(MAX_COOLDOWN_NANOS, 2 * retryDelayNanos);
+      failedSuccessorId = successorId;
       handover.accept(successorId);
     }
   }
@@ -173,7 +178,9 @@ public final class HandoverMonitor {
   private @Nullable String findSuccessor() {
     return listRecentReports().stream()
         .filter(report -> report.ping().canLead())
-        .min(Comparator.comparingLong(report -> report.ping().meanLeaderNanos()))
+        .min(
+            Comparator.comparing((Report report) -> report.nodeId().equals(failedSuccessorId))
+                .thenComparingLong(report -> report.ping().meanLeaderNanos()))
         .map(Report::nodeId)
         .orElse(null);
   }

@@ -43,7 +43,7 @@ public final class FakeConsensusGroup {
   private Member leader;
   private long term;
   private int snapshotCount;
-  private int transferCount;
+  private final List<String> successorIds = new ArrayList<>();
   private boolean areTransfersEnabled = true;
   private int installedSnapshotCount;
 
@@ -93,9 +93,9 @@ public final class FakeConsensusGroup {
     return leader.reactor.getNodeId();
   }
 
-  /** Counts the ineffective ones too. */
-  int getTransferCount() {
-    return transferCount;
+  /** The target of each transfer, including the ineffective ones. */
+  List<String> getSuccessorIds() {
+    return successorIds;
   }
 
   void disableTransfers() {
@@ -232,7 +232,7 @@ public final class FakeConsensusGroup {
     @Override
     public void transferLeadership(String successorId) {
       assertThat(uncommitted).as("the proposals in flight at a handover").isEmpty();
-      transferCount++;
+      successorIds.add(successorId);
       if (leader == this && areTransfersEnabled) {
         elect(successorId, members.keySet());
       }

@@ -50,7 +50,7 @@ class HandoverSimulationTest {
     certifiers.waitUntil(() -> !getLeaderId().equals(FIRST_LEADER), DETECTION_TIMEOUT);
 
     network.runFor(Duration.ofSeconds(20));
-    assertThat(certifiers.consensus.getTransferCount()).isOne();
+    assertThat(certifiers.consensus.getSuccessorIds()).hasSize(1);
   }
 
   @ParameterizedTest
@@ -69,7 +69,7 @@ class HandoverSimulationTest {
     startCluster(1, 3);
     pauseNode(FIRST_LEADER, 490);
     network.runFor(Duration.ofSeconds(5));
-    assertThat(certifiers.consensus.getTransferCount()).isZero();
+    assertThat(certifiers.consensus.getSuccessorIds()).isEmpty();
   }
 
   @Test
@@ -77,7 +77,7 @@ class HandoverSimulationTest {
     startCluster(1, 3);
     network.setExtraDelay("certifier-2", DELAY);
     network.runFor(Duration.ofSeconds(10));
-    assertThat(certifiers.consensus.getTransferCount()).isZero();
+    assertThat(certifiers.consensus.getSuccessorIds()).isEmpty();
 
     CompletableFuture<Void> resignation = monitors.get(FIRST_LEADER).resign();
     certifiers.waitUntil(resignation::isDone, Duration.ofMillis(100));
@@ -96,7 +96,7 @@ class HandoverSimulationTest {
       network.runFor(Duration.ofMillis(sliceMillis));
     }
     certifiers.nodeIds.forEach(nodeId -> network.getNode(nodeId).setPaused(false));
-    assertThat(certifiers.consensus.getTransferCount()).isZero();
+    assertThat(certifiers.consensus.getSuccessorIds()).isEmpty();
   }
 
   @Test
@@ -109,17 +109,18 @@ class HandoverSimulationTest {
       network.runFor(Duration.ofMillis(100));
     }
     // After about 1, 5, 13, 29 and 61 s.
-    assertThat(certifiers.consensus.getTransferCount()).isEqualTo(5);
+    assertThat(certifiers.consensus.getSuccessorIds()).hasSize(5);
   }
 
   @Test
-  void failedHandoverIsRepeatedAtGrowingIntervals() {
+  void failedHandoverIsRepeatedWithAnotherSuccessorAtGrowingIntervals() {
     startCluster(1, 3);
     certifiers.consensus.disableTransfers();
+    network.setExtraDelay("certifier-3", Duration.ofMillis(1));
     network.setExtraDelay(FIRST_LEADER, DELAY);
     network.runFor(Duration.ofSeconds(20));
     // After about 1, 5 and 13 s.
-    assertThat(certifiers.consensus.getTransferCount()).isEqualTo(3);
+    assertThat(certifiers.consensus.getSuccessorIds()).containsExactly("certifier-2", "certifier-3", "certifier-2");
   }
 
   @Test
@@ -131,7 +132,7 @@ class HandoverSimulationTest {
     network.runFor(Duration.ofMillis(10));
 
     certifiers.waitUntil(monitors.get(FIRST_LEADER).resign()::isDone, Duration.ofMillis(1));
-    assertThat(certifiers.consensus.getTransferCount()).isZero();
+    assertThat(certifiers.consensus.getSuccessorIds()).isEmpty();
   }
 
   /** Returns after the cooldown of the first leader. */
