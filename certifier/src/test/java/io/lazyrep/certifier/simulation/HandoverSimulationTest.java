@@ -120,7 +120,8 @@ class HandoverSimulationTest {
     network.setExtraDelay(FIRST_LEADER, DELAY);
     network.runFor(Duration.ofSeconds(20));
     // After about 1, 5 and 13 s.
-    assertThat(certifiers.consensus.getSuccessorIds()).containsExactly("certifier-2", "certifier-3", "certifier-2");
+    assertThat(certifiers.consensus.getSuccessorIds())
+        .containsExactly("certifier-2", "certifier-3", "certifier-2");
   }
 
   @Test
