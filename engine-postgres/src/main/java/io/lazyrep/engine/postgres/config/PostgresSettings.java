@@ -54,6 +54,14 @@ public final class PostgresSettings {
           1,
           "The number of short statements that a replica runs at once before it queues others.");
 
+  public static final Setting<Integer> SHARING_THRESHOLD =
+      Setting.ofInt(
+          "postgres.sharing_threshold",
+          500,
+          0,
+          "The updates and interactive transactions per second above which a replica runs short"
+              + " statements of many sessions on one connection. 0 does so at any load.");
+
   public static final Setting<Integer> LARGE_TRANSACTION_KB =
       Setting.ofInt(
           "postgres.large_transaction_kb",
@@ -167,6 +175,7 @@ public final class PostgresSettings {
           MAX_BACKUP_WAL_MB,
           MAX_CONNECTIONS,
           ACTIVE_CONNECTIONS,
+          SHARING_THRESHOLD,
           MAX_APPLY_LANES,
           WRITESETS_PER_LANE,
           PREFETCH_CONNECTIONS,

@@ -30,6 +30,7 @@ import io.lazyrep.engine.postgres.pool.ServerMonitor;
 import io.lazyrep.engine.postgres.readgroup.GroupableTransaction;
 import io.lazyrep.engine.postgres.readgroup.ReadGrouper;
 import io.lazyrep.engine.postgres.session.RoleDefaults;
+import io.lazyrep.engine.postgres.sharing.BackendSharing;
 import io.lazyrep.engine.postgres.transaction.TableLookup;
 import io.lazyrep.engine.postgres.transaction.TransactionServices;
 import io.lazyrep.replica.engine.EngineContext;
@@ -60,6 +61,7 @@ public final class TransactionExecutor {
   private final TransactionServices services;
   private final SchemaChangeApplier schemaChanges;
   private final ReadGrouper readGrouper;
+  private final BackendSharing sharing;
 
   private TransactionExecutor(
       EngineContext context,
@@ -95,6 +97,7 @@ public final class TransactionExecutor {
             context, connector, database, pool, monitor, indexChanges::onBlocker, schemaFacts);
     schemaChanges = new SchemaChangeApplier(database, pool, scheduler);
     readGrouper = new ReadGrouper(services);
+    sharing = new BackendSharing(context, services);
   }
 
   /** Opens its connections and reads the schema. */
@@ -142,7 +145,7 @@ public final class TransactionExecutor {
   }
 
   public EngineTransaction begin(TransactionStart start, TransactionListener listener) {
-    return new GroupableTransaction(services, readGrouper, start, listener);
+    return new GroupableTransaction(services, readGrouper, sharing, start, listener);
   }
 
   public void closeSession(SessionId session) {
@@ -308,6 +311,7 @@ public final class TransactionExecutor {
   public void close() {
     monitor.close();
     services.getBlockerResolver().close();
+    sharing.close();
     pool.close();
   }
 

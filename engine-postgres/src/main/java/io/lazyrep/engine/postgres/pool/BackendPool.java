@@ -319,8 +319,12 @@ public final class BackendPool {
   }
 
   public boolean hasInteractiveCapacity() {
-    return backends.size() - idleBackends.size() < maxInteractiveCount
-        || countInteractiveBackends() < maxInteractiveCount;
+    return countUnusedCapacity() > 0 || countInteractiveBackends() < maxInteractiveCount;
+  }
+
+  /** The number of interactive transactions that could get a backend without another's release. */
+  public int countUnusedCapacity() {
+    return maxInteractiveCount - (backends.size() - idleBackends.size());
   }
 
   int countInteractiveBackends() {

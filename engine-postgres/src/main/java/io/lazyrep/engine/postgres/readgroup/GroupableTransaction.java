@@ -10,7 +10,10 @@ import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.engine.postgres.analysis.ProfileCache;
 import io.lazyrep.engine.postgres.connection.ExecutionErrors;
 import io.lazyrep.engine.postgres.reply.ReplyCollector;
+import io.lazyrep.engine.postgres.sharing.BackendSharing;
+import io.lazyrep.engine.postgres.sharing.SharedTransaction;
 import io.lazyrep.engine.postgres.transaction.PostgresTransaction;
+import io.lazyrep.engine.postgres.transaction.Run;
 import io.lazyrep.engine.postgres.transaction.TransactionServices;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.HomeContext;
@@ -21,34 +24,42 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An attempt that joins a {@link ReadGroup} if it is one short read, and otherwise runs alone. A
- * read has no effect, so it also runs alone after anything unusual has happened to its group.
+ * An attempt that becomes a {@link SharedTransaction} on a busy replica, joins a {@link ReadGroup}
+ * if it is one short read, and otherwise runs alone. A read has no effect, so it also runs alone
+ * after anything unusual has happened to its group.
  */
-public final class GroupableTransaction implements EngineTransaction {
+public final class GroupableTransaction implements EngineTransaction, SharedTransaction.Owner {
   final TransactionStart start;
   List<Operation> operations = List.of();
   ProfileCache.@Nullable Entry[] entries = new ProfileCache.Entry[0];
 
   private final TransactionServices services;
   private final ReadGrouper grouper;
+  private final BackendSharing sharing;
   private final TransactionListener listener;
   private @Nullable PostgresTransaction soloTransaction;
+  private @Nullable SharedTransaction sharedTransaction;
   private boolean isGrouped;
 
   public GroupableTransaction(
       TransactionServices services,
       ReadGrouper grouper,
+      BackendSharing sharing,
       TransactionStart start,
       TransactionListener listener) {
     this.services = services;
     this.grouper = grouper;
+    this.sharing = sharing;
     this.start = start;
     this.listener = listener;
   }
 
   @Override
   public void run(List<Operation> runOperations, boolean finish) {
-    if (soloTransaction != null || !finish || start.isPinned()) {
+    if (sharedTransaction != null) {
+      sharedTransaction.run(runOperations, finish);
+      return;
+    } else if (soloTransaction != null || start.isPinned()) {
       getSoloTransaction().run(runOperations, finish);
       return;
     }
@@ -60,7 +71,14 @@ public final class GroupableTransaction implements EngineTransaction {
       refuse(exception.getError());
       return;
     }
-    if (!grouper.tryAdd(this)) {
+    sharedTransaction =
+        sharing.createTransaction(start, listener, this, new Run(operations, entries, finish));
+    isGrouped = sharedTransaction == null && finish;
+    if (sharedTransaction != null) {
+      sharedTransaction.start();
+    } else if (!finish) {
+      getSoloTransaction().run(operations, entries, false);
+    } else if (!grouper.tryAdd(this)) {
       runAlone();
     }
   }
@@ -99,7 +117,12 @@ public final class GroupableTransaction implements EngineTransaction {
 
   @Override
   public void enterLease(HomeContext context) {
-    getSoloTransaction().enterLease(context);
+    sharing.onLeaseEntered();
+    if (sharedTransaction != null) {
+      sharedTransaction.enterLease(context);
+    } else {
+      getSoloTransaction().enterLease(context);
+    }
   }
 
   @Override
@@ -141,6 +164,8 @@ public final class GroupableTransaction implements EngineTransaction {
   public void cancel() {
     if (isGrouped) {
       refuse(ExecutionErrors.CANCELED);
+    } else if (sharedTransaction != null) {
+      sharedTransaction.cancel();
     } else if (soloTransaction != null) {
       soloTransaction.cancel();
     }
@@ -149,7 +174,9 @@ public final class GroupableTransaction implements EngineTransaction {
   @Override
   public void abort() {
     isGrouped = false;
-    if (soloTransaction != null) {
+    if (sharedTransaction != null) {
+      sharedTransaction.abort();
+    } else if (soloTransaction != null) {
       soloTransaction.abort();
     }
   }
@@ -161,7 +188,8 @@ public final class GroupableTransaction implements EngineTransaction {
 
   @Override
   public boolean hasEnded() {
-    return soloTransaction != null && soloTransaction.hasEnded();
+    return (soloTransaction != null && soloTransaction.hasEnded())
+        || (sharedTransaction != null && sharedTransaction.hasEnded());
   }
 
   @Override
@@ -184,7 +212,13 @@ public final class GroupableTransaction implements EngineTransaction {
     getSoloTransaction().run(firstOperations, finish);
   }
 
-  private PostgresTransaction getSoloTransaction() {
+  @Override
+  public void setSoloTransaction(PostgresTransaction transaction) {
+    soloTransaction = transaction;
+  }
+
+  @Override
+  public PostgresTransaction getSoloTransaction() {
     if (soloTransaction == null) {
       soloTransaction =
           new PostgresTransaction(services, start, listener, this::restartTransaction);

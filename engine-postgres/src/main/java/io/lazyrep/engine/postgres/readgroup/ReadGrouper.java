@@ -1,11 +1,11 @@
 package io.lazyrep.engine.postgres.readgroup;
 
 import io.lazyrep.core.execution.Analysis;
-import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.engine.postgres.analysis.ProfileCache;
 import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.engine.postgres.session.ClientSettings;
+import io.lazyrep.engine.postgres.transaction.Run;
 import io.lazyrep.engine.postgres.transaction.SignatureWriter;
 import io.lazyrep.engine.postgres.transaction.TransactionServices;
 import java.time.Duration;
@@ -47,7 +47,7 @@ public final class ReadGrouper {
 
   /** Returns false if {@code read} must run alone. */
   boolean tryAdd(GroupableTransaction read) {
-    if (!isOneExecution(read.operations)) {
+    if (new Run(read.operations, read.entries, true).findRowLimitOfOnlyExecution() != 0) {
       return false;
     }
 
@@ -88,30 +88,6 @@ public final class ReadGrouper {
     return analysis.isPlainRead()
         && (analysis.isDeterministic()
             || !(read.start.isReadCommitted() || read.start.isReadOnly()));
-  }
-
-  /**
-   * Whether {@code operations} run one statement to its end, and reach no other member's portal.
-   */
-  private static boolean isOneExecution(List<Operation> operations) {
-    int executionCount = 0;
-    boolean isBound = false;
-    for (Operation operation : operations) {
-      if (operation instanceof Operation.Bind bind && bind.portal().isEmpty()) {
-        isBound = true;
-      } else if (operation instanceof Operation.Query
-          || (operation instanceof Operation.Execute execute
-              && isBound
-              && execute.maxRows() == 0)) {
-        executionCount++;
-        isBound = false;
-      } else if (!(operation instanceof Operation.Parse
-          || operation instanceof Operation.Echo
-          || (operation instanceof Operation.DescribePortal && isBound))) {
-        return false;
-      }
-    }
-    return executionCount == 1;
   }
 
   private void scheduleStart(ClientSettings settings, Lane lane) {

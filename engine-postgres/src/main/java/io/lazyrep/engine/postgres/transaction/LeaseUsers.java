@@ -44,6 +44,10 @@ final class LeaseUsers {
     schemaChangers.remove(user);
   }
 
+  boolean isEmpty() {
+    return users.isEmpty();
+  }
+
   List<LeasedLocks> listOthers(PostgresTransaction transaction) {
     return users.stream().filter(other -> other.getTransaction() != transaction).toList();
   }

@@ -135,6 +135,31 @@ public final class OperationWriter {
     effects.beginBlock();
   }
 
+  /** Takes the place of {@link #writeBegin} in a block that other transactions share. */
+  void joinSharedBlock() {
+    effects.beginBlock();
+    signatures.setResultsDiscardable();
+  }
+
+  /** Writes the statement of a completed shared {@code run} again, without result and capture. */
+  void writeRepetition(Run run) {
+    ReplyHandler handler = createHiddenHandler(0);
+    for (int index = 0; index < run.entries().length; index++) {
+      ProfileCache.Entry entry = run.entries()[index];
+      Operation operation = run.operations().get(index);
+      if (entry != null && !(operation instanceof Operation.Parse)) {
+        long epoch = services.getDefinitionChanges().getPreparationEpoch(findFacts(entry.profile));
+        unnamedStatement = null;
+        connection.writeBind(
+            "",
+            prepareStatement(0, entry, epoch, null),
+            operation instanceof Operation.Bind bind ? bind.arguments() : NO_ARGUMENTS,
+            handler);
+        connection.writeExecute("", 0, handler);
+      }
+    }
+  }
+
   /** Writes a transaction command of the engine. It replaces the unnamed portal. */
   void writeCommand(String command, int operationIndex) {
     ReplyHandler handler = replies.createHandler(operationIndex, Filter.NONE);
@@ -178,7 +203,9 @@ public final class OperationWriter {
     }
   }
 
-  /** Whether a read outside a transaction block has run with other types than its Parse fixed. */
+  /**
+   * Whether a statement with a discardable result has run with other types than its Parse fixed.
+   */
   public boolean hasTypeMismatch() {
     return signatures.hasMismatch();
   }

@@ -21,6 +21,7 @@ import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.HomeContext;
 import io.lazyrep.replica.engine.TransactionListener;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -52,6 +53,8 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
 
   /** Present from the start of the first run. */
   private @Nullable RunExecutor executor;
+
+  private @Nullable ExportedSnapshot importedSnapshot;
 
   /** Present once it has ended by {@link #suspend}. */
   private @Nullable Cancellable suspension;
@@ -86,6 +89,22 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
     if (previous.protocol instanceof LeasedLocks leased) {
       protocol = leased.createSuccessor(this);
     }
+  }
+
+  /** Must precede the first run, which then cannot start again. */
+  public void importSnapshot(ExportedSnapshot snapshot) {
+    importedSnapshot = snapshot;
+  }
+
+  @Nullable ExportedSnapshot getImportedSnapshot() {
+    return importedSnapshot;
+  }
+
+  /** Whether its backend has been working on the current run for {@code duration}. */
+  public boolean hasRunFor(Duration duration) {
+    return state == TransactionState.RUNNING
+        && services.getScheduler().getNanoTime() - getBackend().busySinceNanos
+            >= duration.toNanos();
   }
 
   @Override
@@ -198,6 +217,7 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
   /** Whether this is the first run, and its client would not notice a repetition. */
   boolean canRepeatRun() {
     return !reporter.hasCompletedRun()
+        && importedSnapshot == null
         && reporter.isRunRepeatable()
         && !isCancelRequested
         && !start.isPinned();

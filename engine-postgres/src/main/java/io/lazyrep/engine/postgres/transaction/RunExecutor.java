@@ -65,7 +65,8 @@ final class RunExecutor implements ReplyCollector.Listener {
     AnalysisContext context = new AnalysisContext(transaction.getSettings(), services.getPool());
     writer = new OperationWriter(services, start, context, backend, replies, variables);
     // The server takes the snapshot later, so it includes at least this version.
-    snapshotVersion = services.getAppliedVersion();
+    ExportedSnapshot imported = transaction.getImportedSnapshot();
+    snapshotVersion = imported == null ? services.getAppliedVersion() : imported.version();
     parameterChanges = new ParameterChanges(connection.getReportedParameters());
     notices =
         new NoticeHandler(
@@ -84,6 +85,9 @@ final class RunExecutor implements ReplyCollector.Listener {
                 services.getDatabase().getSnapshotGate(), connection, snapshotVersion);
     if (snapshotGuard != null) {
       writer.writeBegin(snapshotGuard, transaction.getProtocol());
+      if (imported != null) {
+        connection.enqueueUncached("SET TRANSACTION SNAPSHOT '" + imported.id() + "'");
+      }
       if (start.mode() == TransactionStart.Mode.GROUP
           && services.getDatabase().getCatalog().hasDeferrableTriggers()) {
         writer.writeCommand("SET CONSTRAINTS ALL IMMEDIATE", 0);

@@ -49,6 +49,7 @@ public final class SignatureWriter {
   private final ReplyCollector replies;
   private @Nullable Runnable continuation;
   private boolean hasMismatch;
+  private boolean areResultsDiscardable;
 
   SignatureWriter(
       UserTypes userTypes,
@@ -176,7 +177,7 @@ public final class SignatureWriter {
         name,
         filter,
         description -> hasMismatch |= !description.matches(signature, userTypes));
-    if (effects.getCaptureMode() == null) {
+    if (areResultsDiscardable || effects.getCaptureMode() == null) {
       // Only plain reads run outside a transaction block, and their result can be discarded.
       next.run();
       return;
@@ -193,7 +194,12 @@ public final class SignatureWriter {
         };
   }
 
-  /** Whether a statement outside a transaction block has run with other types. */
+  /** Declares that a run with {@link #hasMismatch} is rolled back, so that no check pauses. */
+  void setResultsDiscardable() {
+    areResultsDiscardable = true;
+  }
+
+  /** Whether a statement with a discardable result has run with other types. */
   boolean hasMismatch() {
     return hasMismatch;
   }

@@ -192,6 +192,11 @@ public final class TransactionServices {
     return blockerResolver;
   }
 
+  /** Whether a transaction is open under the lease. */
+  public boolean hasLeaseUsers() {
+    return !leaseUsers.isEmpty();
+  }
+
   LeaseUsers getLeaseUsers() {
     return leaseUsers;
   }

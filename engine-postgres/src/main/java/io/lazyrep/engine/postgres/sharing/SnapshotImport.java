@@ -1,0 +1,265 @@
+package io.lazyrep.engine.postgres.sharing;
+
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.execution.Completion;
+import io.lazyrep.core.execution.LockCall;
+import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.engine.postgres.analysis.ProfileCache;
+import io.lazyrep.engine.postgres.analysis.StatementFacts;
+import io.lazyrep.engine.postgres.connection.ExecutionErrors;
+import io.lazyrep.engine.postgres.pool.AnalysisContext;
+import io.lazyrep.engine.postgres.reply.ReplyCollector;
+import io.lazyrep.engine.postgres.transaction.ExportedSnapshot;
+import io.lazyrep.engine.postgres.transaction.PostgresTransaction;
+import io.lazyrep.engine.postgres.transaction.Run;
+import io.lazyrep.engine.postgres.transaction.TransactionServices;
+import io.lazyrep.replica.engine.HomeContext;
+import io.lazyrep.replica.engine.TransactionListener;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Continues a shared transaction on a backend of its own, which imports its snapshot and repeats
+ * its completed runs. That restores its writes and its locks.
+ *
+ * <p>The new backend's transaction is younger than the snapshot. So a statement that can observe
+ * it, as {@code now()} does, gets {@link Outcome.Aborted#NEEDS_OWN_SNAPSHOT} instead.
+ */
+final class SnapshotImport implements TransactionListener {
+  /** A repetition waits only for a later writer of the same row, which it should have blocked. */
+  private static final Duration REPETITION_TIMEOUT = Duration.ofSeconds(1);
+
+  private enum State {
+    REPEATING,
+    IMPORTED,
+    ENDED
+  }
+
+  private final SharedTransaction shared;
+  private final TransactionServices services;
+  private final TransactionStart start;
+  private final TransactionListener listener;
+  private final List<RunHistory.Entry> history;
+  private State state = State.REPEATING;
+  private int repeatedCount;
+  private Cancellable timeout = () -> {};
+  private @Nullable PostgresTransaction solo;
+
+  /** The run whose completion the agent awaits, until {@code solo} has it. */
+  private @Nullable Run request;
+
+  private @Nullable HomeContext pendingLease;
+  private @Nullable SqlError abortError;
+
+  SnapshotImport(
+      SharedTransaction shared,
+      TransactionServices services,
+      TransactionStart start,
+      TransactionListener listener,
+      List<RunHistory.Entry> history) {
+    this.shared = shared;
+    this.services = services;
+    this.start = start;
+    this.listener = listener;
+    this.history = history;
+  }
+
+  /** Whether a statement of {@code run} can observe its transaction, by a completed analysis. */
+  static boolean isKnownToObserveTransaction(
+      Run run, AnalysisContext context, TransactionServices services) {
+    for (ProfileCache.Entry entry : run.entries()) {
+      if (entry != null) {
+        StatementFacts facts = services.getAnalyzer().findFacts(entry.profile, context);
+        boolean isPending = facts.equals(StatementFacts.UNKNOWN) && entry.profile.shape() != null;
+        if (!isPending && !facts.analysis().isGroupable()) {
+          return true;
+        }
+      }
+    }
+    return run.hasRelativeTime();
+  }
+
+  void start(ExportedSnapshot snapshot, SharedTransaction.Owner owner) {
+    if (state != State.REPEATING) {
+      return;
+    }
+    // A new transaction would lack the snapshot, so the first run cannot start again.
+    solo =
+        new PostgresTransaction(
+            services,
+            start,
+            this,
+            (operations, finish) -> abortWith(ExecutionErrors.BLOCKED_APPLIER));
+    solo.importSnapshot(snapshot);
+    owner.setSoloTransaction(solo);
+    repeatNextRun();
+  }
+
+  private void repeatNextRun() {
+    timeout = services.getScheduler().schedule(REPETITION_TIMEOUT, this::checkRepetition);
+    Run run = history.get(repeatedCount).statement().run();
+    getSolo().run(run.operations(), run.entries(), false);
+  }
+
+  /** The pool limits the wait for a backend. */
+  private void checkRepetition() {
+    if (getSolo().hasRunFor(REPETITION_TIMEOUT)) {
+      abortWith(ExecutionErrors.BLOCKED_APPLIER);
+    } else {
+      timeout = services.getScheduler().schedule(REPETITION_TIMEOUT, this::checkRepetition);
+    }
+  }
+
+  private void onRepetitionEnd(byte[] output, Outcome outcome) {
+    timeout.cancel();
+    shared.releaseSnapshot();
+    byte[] expectedOutput = history.get(repeatedCount++).output();
+    if (outcome instanceof Outcome.Aborted aborted) {
+      abortWith(aborted.error());
+    } else if (shared.hasSchemaChanged()
+        && !(outcome instanceof Outcome.Open && Arrays.equals(output, expectedOutput))) {
+      abortWith(ExecutionErrors.SCHEMA_CHANGED);
+    } else if (!(outcome instanceof Outcome.Open)) {
+      // Its locks would have blocked the applier, which aborts their holder.
+      abortWith(ExecutionErrors.BLOCKED_APPLIER);
+    } else if (repeatedCount < history.size()) {
+      repeatNextRun();
+    } else {
+      state = State.IMPORTED;
+      if (pendingLease != null) {
+        getSolo().enterLease(pendingLease);
+      }
+      if (request != null) {
+        checkRequest(request);
+      }
+      shared.onImportEnd();
+    }
+  }
+
+  void run(Run run) {
+    request = run;
+    if (state == State.IMPORTED) {
+      checkRequest(run);
+    } else if (abortError != null) {
+      reportAbort(abortError);
+    }
+  }
+
+  private void checkRequest(Run run) {
+    CompletableFuture<Boolean> isSafe = CompletableFuture.completedFuture(!run.hasRelativeTime());
+    for (ProfileCache.Entry entry : run.entries()) {
+      if (entry != null) {
+        isSafe =
+            isSafe.thenCombine(
+                services.getAnalyzer().analyze(entry.profile, shared.getContext()),
+                (wasSafe, facts) -> wasSafe && facts.analysis().isGroupable());
+      }
+    }
+    isSafe = isSafe.exceptionally(failure -> false);
+    if (isSafe.isDone() || getSolo().isAtHome()) {
+      // A run that has passed the gate of the home must reach the solo transaction at once.
+      passRequest(run, isSafe.getNow(false));
+    } else {
+      isSafe.thenAcceptAsync(canRun -> passRequest(run, canRun), services.getScheduler());
+    }
+  }
+
+  private void passRequest(Run run, boolean canRun) {
+    if (state != State.IMPORTED) {
+      return;
+    }
+    if (canRun) {
+      request = null;
+      getSolo().run(run.operations(), run.entries(), run.finishes());
+    } else {
+      shared.onObservingRun();
+      abortWith(Outcome.Aborted.NEEDS_OWN_SNAPSHOT);
+    }
+  }
+
+  void enterLease(HomeContext context) {
+    if (state == State.IMPORTED) {
+      getSolo().enterLease(context);
+    } else {
+      pendingLease = context;
+    }
+  }
+
+  void cancel() {
+    if (request != null) {
+      abortWith(ExecutionErrors.CANCELED);
+    } else if (state == State.IMPORTED) {
+      getSolo().cancel();
+    }
+  }
+
+  void abortWith(SqlError error) {
+    if (state != State.ENDED) {
+      abortError = error;
+      abort();
+      if (request != null) {
+        reportAbort(error);
+      }
+    }
+  }
+
+  void abort() {
+    state = State.ENDED;
+    timeout.cancel();
+    if (solo != null) {
+      solo.abort();
+    }
+    shared.onImportEnd();
+  }
+
+  boolean hasFailed() {
+    return abortError != null;
+  }
+
+  private void reportAbort(SqlError error) {
+    request = null;
+    listener.onComplete(
+        ReplyCollector.NO_MESSAGES,
+        Completion.of(new Outcome.Aborted(error), shared.getSnapshotVersion()));
+  }
+
+  @Override
+  public void onComplete(byte[] messages, Completion completion) {
+    if (state == State.REPEATING) {
+      onRepetitionEnd(messages, completion.outcome());
+    } else {
+      listener.onComplete(messages, completion);
+    }
+  }
+
+  /** A repetition has such a result only after a schema change. */
+  @Override
+  public void onOutput(byte[] messages) {
+    if (state == State.REPEATING) {
+      abortWith(ExecutionErrors.SCHEMA_CHANGED);
+    } else {
+      listener.onOutput(messages);
+    }
+  }
+
+  /** Only user code takes an advisory lock, and only a schema change lets a run reach any. */
+  @Override
+  public void onLockCall(LockCall call, Consumer<Boolean> resultCallback) {
+    if (state == State.REPEATING) {
+      abortWith(ExecutionErrors.SCHEMA_CHANGED);
+    } else {
+      listener.onLockCall(call, resultCallback);
+    }
+  }
+
+  private PostgresTransaction getSolo() {
+    return Objects.requireNonNull(solo);
+  }
+}
