@@ -46,7 +46,7 @@ final class ResultDependencies {
         || tree.relations.size() != 1
         || tree.rangeTableEntryCount != 1
         || !tree.userOperators.isEmpty()
-        || tree.locksRows) {
+        || (tree.locksRows && tree.writes)) {
       return List.of();
     }
     Table table = catalog.findTable(tree.relations.iterator().next());
