@@ -5,6 +5,7 @@ import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.SequenceDefinition;
 import io.lazyrep.core.certification.message.SessionId;
+import io.lazyrep.core.runtime.InjectedFault;
 import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -201,7 +202,9 @@ final class CounterTable {
    */
   boolean endExclusiveGrant(String name, long replacedChangeNumber) {
     Long changeNumber = fields.remove(Field.EXCLUSIVE_CHANGE_NUMBER.prefix + name);
-    return changeNumber != null && changeNumber != replacedChangeNumber;
+    return changeNumber != null
+        && changeNumber != replacedChangeNumber
+        && !InjectedFault.KEEP_EXCLUSIVE_SEQUENCE_CACHE.isEnabled();
   }
 
   void recordExclusiveGrant(String name, CommandResult.Grant grant) {

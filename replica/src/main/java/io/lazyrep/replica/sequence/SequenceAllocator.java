@@ -41,7 +41,7 @@ public final class SequenceAllocator {
   /** A return of values only avoids a gap, so a transaction does not wait longer for it. */
   private static final Duration RETURN_TIMEOUT = Duration.ofSeconds(1);
 
-  /** Every transaction waits for an invalidation, so a counter causes at most one in this time. */
+  /** Every transaction waits for an invalidation, so a counter causes at most two in this time. */
   static final Duration EXCLUSIVE_AFTER = Duration.ofSeconds(1);
 
   private static final long MAX_CACHED_COUNT = 1024;
