@@ -9,6 +9,7 @@ import io.lazyrep.core.certification.message.CertifierRequest;
 import io.lazyrep.core.certification.message.CertifierResponse;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
+import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.Role;
@@ -41,15 +42,17 @@ final class ClientService {
   private static final class Leadership {
     final long term;
     final ProposalQueue proposals;
+    final LockWaitQueues lockWaits;
     final UploadAdmission uploads = new UploadAdmission(Runtime.getRuntime().maxMemory());
     long recordedSecond = Long.MIN_VALUE;
 
     /** The ticks for which each holder of a lease has sent nothing. */
     final Map<Long, Integer> silentTicks = new HashMap<>();
 
-    Leadership(long term, ProposalQueue proposals) {
+    Leadership(long term, ProposalQueue proposals, LockWaitQueues lockWaits) {
       this.term = term;
       this.proposals = proposals;
+      this.lockWaits = lockWaits;
     }
   }
 
@@ -92,7 +95,9 @@ final class ClientService {
         new Leadership(
             term,
             new ProposalQueue(
-                reactor, consensus::propose, metrics, MAX_ENTRIES_IN_FLIGHT, MIN_ENTRY_INTERVAL));
+                reactor, consensus::propose, metrics, MAX_ENTRIES_IN_FLIGHT, MIN_ENTRY_INTERVAL),
+            new LockWaitQueues(
+                (lock, releaser) -> state.get().isLockBlocked(lock, releaser), this::wakeWaiter));
     proposeCommand(
         new Command.BeginTerm(
             cluster.get(CertifierSettings.WINDOW_KEYS) / CertifierSettings.WINDOW_GENERATIONS,
@@ -150,12 +155,20 @@ final class ClientService {
   void sendResult(LogEntry.Request request, CommandResult result) {
     if (leadership != null) {
       leadership.uploads.recordApplied(request.command().unwrap());
+      leadership.lockWaits.recordResult(request.clientId(), request.command(), result);
     }
     Link<CertifierResponse> link =
         leadership == null ? null : linksByClientId.get(request.clientId());
     if (link != null) {
       metrics.recordResult(result);
       link.send(new CertifierResponse.Applied(request.requestId(), result));
+    }
+  }
+
+  private void wakeWaiter(long clientId, SessionId session) {
+    Link<CertifierResponse> link = linksByClientId.get(clientId);
+    if (link != null) {
+      link.send(new CertifierResponse.LockReleased(session));
     }
   }
 
@@ -183,6 +196,7 @@ final class ClientService {
     if (leadership == null) {
       return;
     }
+    leadership.lockWaits.advanceTick();
     Set<Long> holders = state.get().getLeaseHolders();
     Map<Long, Integer> silentTicks = leadership.silentTicks;
     silentTicks.keySet().retainAll(holders);
@@ -252,6 +266,7 @@ final class ClientService {
       Command command = admitCommand(submit.command(), current);
       current.proposals.addRequest(
           new LogEntry.Request(clientId, submit.requestId(), command), entryIntervalNanos);
+      current.lockWaits.recordProposal(command);
     }
 
     private void answerBarrier(Link<CertifierResponse> link, CertifierRequest.ReadBarrier request) {

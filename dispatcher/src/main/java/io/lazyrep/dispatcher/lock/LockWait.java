@@ -13,9 +13,12 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Tries to take one lock at the certifier until it is granted or a limit expires. */
+/**
+ * Tries to take one lock at the certifier until it is granted or a limit expires. The leader
+ * announces its turn, and polls find a deadlock or a release whose announcement is lost.
+ */
 final class LockWait implements Cancellable {
-  private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(30);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   /** A try-lock can show a cycle for a moment, so only a lasting one is a deadlock. */
   private static final long MIN_CYCLE_NANOS = Duration.ofMillis(500).toNanos();
@@ -38,7 +41,11 @@ final class LockWait implements Cancellable {
   private Cancellable timer = () -> {};
   private Cancellable confirmation = () -> {};
   private @Nullable WaitLimit cycleLimit;
-  private int refusalCount;
+  private Cancellable releaseWatch = () -> {};
+  private boolean isRequestPending;
+
+  /** Whether a release was announced during the pending request, which can have preceded it. */
+  private boolean isReleaseAnnounced;
 
   private boolean hasEnded;
 
@@ -66,7 +73,23 @@ final class LockWait implements Cancellable {
     return hasEnded ? null : lock;
   }
 
-  void sendRequest() {
+  void start() {
+    releaseWatch = certifier.watchLockReleases(session, () -> monitor.runGuarded(this::onRelease));
+    sendRequest();
+  }
+
+  private void onRelease() {
+    if (isRequestPending) {
+      isReleaseAnnounced = true;
+    } else if (!hasEnded) {
+      timer.cancel();
+      sendRequest();
+    }
+  }
+
+  private void sendRequest() {
+    isRequestPending = true;
+    isReleaseAnnounced = false;
     timer =
         monitor.scheduleGuarded(
             Duration.ofNanos(loop.timeouts().startNanos()), () -> fail(ClusterErrors.NO_QUORUM));
@@ -83,6 +106,7 @@ final class LockWait implements Cancellable {
     hasEnded = true;
     timer.cancel();
     confirmation.cancel();
+    releaseWatch.cancel();
   }
 
   private void onReply(long version) {
@@ -101,6 +125,7 @@ final class LockWait implements Cancellable {
     }
     WaitLimit earliest = WaitLimit.findEarlier(limit, cycleLimit);
     if (version >= 0) {
+      releaseWatch.cancel();
       confirmation =
           monitor.confirm(
               () -> {
@@ -109,10 +134,15 @@ final class LockWait implements Cancellable {
               });
     } else if (earliest != null && earliest.hasExpired(loop.getNanoTime())) {
       fail(earliest.error());
+    } else if (isReleaseAnnounced) {
+      sendRequest();
     } else {
-      timer =
-          monitor.scheduleGuarded(
-              loop.computeBackoff(++refusalCount, MAX_POLL_INTERVAL), this::sendRequest);
+      isRequestPending = false;
+      long delayNanos =
+          Math.min(
+              POLL_INTERVAL.toNanos(),
+              earliest == null ? Long.MAX_VALUE : earliest.deadlineNanos() - loop.getNanoTime());
+      timer = monitor.scheduleGuarded(Duration.ofNanos(delayNanos), this::sendRequest);
     }
   }
 

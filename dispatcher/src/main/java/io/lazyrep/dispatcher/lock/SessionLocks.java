@@ -211,7 +211,7 @@ public final class SessionLocks {
               version -> guard.execute(() -> grantCallback.accept(version)),
               error -> guard.execute(() -> errorCallback.accept(error)));
       lastWait = wait;
-      wait.sendRequest();
+      wait.start();
       return wait;
     }
     return () -> {};

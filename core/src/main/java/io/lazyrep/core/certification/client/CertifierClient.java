@@ -127,6 +127,13 @@ public interface CertifierClient extends AutoCloseable {
    */
   void tryLock(SessionId session, LockName name, boolean shared, LongConsumer callback);
 
+  /**
+   * Runs {@code listener} whenever a refused {@link #tryLock} of {@code session} may now succeed.
+   */
+  default Cancellable watchLockReleases(SessionId session, Runnable listener) {
+    return () -> {};
+  }
+
   /** Tells whether {@code lock} was still held at some instant after this call. */
   Cancellable checkLock(HeldLock lock, Consumer<Boolean> callback);
 

@@ -22,8 +22,10 @@ import io.lazyrep.core.writeset.Notification;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.core.writeset.Writeset;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -38,6 +40,7 @@ public final class RemoteCertifierClient implements CertifierClient {
   private final CertifierLinks links;
   private final BarrierReader barriers;
   private final CommandSender commands;
+  private final Map<SessionId, Runnable> releaseListeners = new HashMap<>();
   private final Set<Cancellable> streams = new LinkedHashSet<>();
   private Runnable historyListener = () -> {};
 
@@ -135,6 +138,12 @@ public final class RemoteCertifierClient implements CertifierClient {
   }
 
   @Override
+  public Cancellable watchLockReleases(SessionId session, Runnable listener) {
+    releaseListeners.put(session, listener);
+    return () -> releaseListeners.remove(session, listener);
+  }
+
+  @Override
   public Cancellable checkLock(HeldLock lock, Consumer<Boolean> callback) {
     return barriers.checkLock(lock, callback);
   }
@@ -225,6 +234,8 @@ public final class RemoteCertifierClient implements CertifierClient {
         if (Terms.getHistoryId(answer.term()) == links.getHistoryId()) {
           barriers.onLeaderBarrier(peer, answer);
         }
+      } else if (response instanceof CertifierResponse.LockReleased released) {
+        releaseListeners.getOrDefault(released.session(), () -> {}).run();
       } else if (response instanceof CertifierResponse.FollowerTerm answer) {
         barriers.onTerm(peer, answer.round(), answer.term());
       } else if (response instanceof CertifierResponse.Applied applied

@@ -24,6 +24,9 @@ public sealed interface CertifierResponse {
   record LeaderBarrier(long round, long term, Barrier barrier, List<HeldLock> missingLocks)
       implements CertifierResponse {}
 
+  /** A release of the lock that {@code session} awaits is proposed, so it should ask again. */
+  record LockReleased(SessionId session) implements CertifierResponse {}
+
   /** The sender has neither voted nor acknowledged entries in a term above {@code term}. */
   record FollowerTerm(long round, long term) implements CertifierResponse {}
 }
