@@ -52,6 +52,7 @@ public final class BarrierFeed {
 
   private final Scheduler scheduler;
   private final Source source;
+  private final ScopeVersions scopeVersions = new ScopeVersions();
 
   // Written under the lock.
   private List<Subscriber> subscribers = List.of();
@@ -75,6 +76,11 @@ public final class BarrierFeed {
     this.source = source;
     lastSendNanos = scheduler.getNanoTime();
     timer = new DeadlineTimer(scheduler, this::sendIfDue);
+  }
+
+  /** It has the scopes of each barrier before a subscriber gets that barrier. */
+  public ScopeVersions getScopeVersions() {
+    return scopeVersions;
   }
 
   /** {@code listener} runs on {@code loop} for each round that is sent after this call. */
@@ -155,6 +161,7 @@ public final class BarrierFeed {
         knownVersion,
         barrier -> {
           inFlightCount--;
+          scopeVersions.merge(barrier);
           overlapInterval.recordRoundTrip(scheduler.getNanoTime() - sendNanos);
           for (Subscriber recipient : recipients) {
             recipient.knownVersion = Math.max(recipient.knownVersion, barrier.committedVersion());

@@ -1,7 +1,6 @@
 package io.lazyrep.dispatcher.barrier;
 
 import io.lazyrep.core.certification.message.Barrier;
-import io.lazyrep.core.scope.ScopeChanges;
 import io.lazyrep.core.scope.ScopeKey;
 import io.lazyrep.core.writeset.Definitions;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -12,16 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest committed version of each table and scope, as of the newest merged barrier. */
 public final class VersionVector {
-  private static final int SCOPE_SLOT_COUNT = 1 << 18;
-
   private final Object2LongOpenHashMap<String> tableVersions = new Object2LongOpenHashMap<>();
   private final Object2LongOpenHashMap<String> unqualifiedVersions = new Object2LongOpenHashMap<>();
 
-  /** Scopes share a slot by their low bits, so each has an upper bound of its version. */
-  private final long[] scopeVersions = new long[SCOPE_SLOT_COUNT];
-
-  /** Any scope may have changed up to this version, because barriers did not reach further back. */
-  private long unknownScopesVersion;
+  /** Has merged each barrier before this vector, and may have merged later ones. */
+  private final ScopeVersions scopeVersions;
 
   private final RecentChanges recentChanges = new RecentChanges();
   private long committedVersion;
@@ -34,6 +28,10 @@ public final class VersionVector {
   /** The version of the last confined change of each name. */
   private final Long2LongOpenHashMap definitionVersions = new Long2LongOpenHashMap();
 
+  public VersionVector(ScopeVersions scopeVersions) {
+    this.scopeVersions = scopeVersions;
+  }
+
   /** Removes the schema from {@code schema.name}. */
   public static String getUnqualifiedName(String table) {
     return table.substring(table.indexOf('.') + 1);
@@ -44,7 +42,6 @@ public final class VersionVector {
     if (barrier.committedVersion() <= committedVersion) {
       return;
     }
-    mergeScopes(barrier.scopes());
     recentChanges.addBarrier(committedVersion, barrier);
     committedVersion = barrier.committedVersion();
     lastSchemaChangeVersion = Math.max(lastSchemaChangeVersion, barrier.findLastSchemaChange());
@@ -69,27 +66,12 @@ public final class VersionVector {
             });
   }
 
-  private void mergeScopes(ScopeChanges changes) {
-    if (changes.sinceVersion() > committedVersion) {
-      unknownScopesVersion = changes.sinceVersion();
-    }
-    for (int index = 0; index < changes.entries().length; index++) {
-      int slot = toSlot(changes.getScope(index));
-      scopeVersions[slot] = Math.max(scopeVersions[slot], changes.getVersion(index));
-    }
-  }
-
   /** The least version at which the schema and {@code scope} of {@code table} are current. */
   public long getScopeVersion(String table, long scope) {
     long changedVersion =
-        Math.max(scopeVersions[toSlot(scope)], scopeVersions[toSlot(ScopeKey.hashTable(table))]);
-    return Math.min(
-        getTableVersion(table),
-        Math.max(Math.max(schemaVersion, unknownScopesVersion), changedVersion));
-  }
-
-  private static int toSlot(long scope) {
-    return (int) scope & (SCOPE_SLOT_COUNT - 1);
+        Math.max(
+            scopeVersions.getVersion(scope), scopeVersions.getVersion(ScopeKey.hashTable(table)));
+    return Math.min(getTableVersion(table), Math.max(schemaVersion, changedVersion));
   }
 
   public RecentChanges getRecentChanges() {

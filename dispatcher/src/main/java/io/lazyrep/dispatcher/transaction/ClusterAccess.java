@@ -57,7 +57,7 @@ public record ClusterAccess(
       ResultCache results,
       RowCache rowCache,
       long issuer) {
-    VersionVector versions = new VersionVector();
+    VersionVector versions = new VersionVector(barrierFeed.getScopeVersions());
     CommitHistory history = new CommitHistory();
     BarrierBatcher barriers = new BarrierBatcher(reactor, barrierFeed, versions, history);
     ReplicaPool replicas = new ReplicaPool(reactor, certifier.getHistoryId(), history, config);

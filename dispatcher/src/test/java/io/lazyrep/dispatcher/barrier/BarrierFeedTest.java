@@ -95,7 +95,7 @@ class BarrierFeedTest {
   }
 
   private Loop createLoop() {
-    VersionVector versions = new VersionVector();
+    VersionVector versions = new VersionVector(feed.getScopeVersions());
     return new Loop(new BarrierBatcher(scheduler, feed, versions, new CommitHistory()), versions);
   }
 

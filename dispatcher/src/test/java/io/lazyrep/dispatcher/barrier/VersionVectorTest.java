@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 
 class VersionVectorTest {
   private static final String TABLE = "public.t";
-  private final VersionVector versions = new VersionVector();
+  private final ScopeVersions scopeVersions = new ScopeVersions();
+  private final VersionVector versions = new VersionVector(scopeVersions);
 
   @Test
   void aScopeHasTheVersionOfItsOwnWritesAndOfWholeTableWrites() {
@@ -35,11 +36,13 @@ class VersionVectorTest {
   }
 
   private void merge(long committedVersion, long sinceVersion, long... entries) {
-    versions.merge(
+    Barrier barrier =
         new Barrier(
             committedVersion,
             0,
             Map.of(TABLE, committedVersion),
-            new ScopeChanges(sinceVersion, entries)));
+            new ScopeChanges(sinceVersion, entries));
+    scopeVersions.merge(barrier);
+    versions.merge(barrier);
   }
 }
