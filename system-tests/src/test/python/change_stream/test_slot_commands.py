@@ -77,6 +77,7 @@ def test_invalid_commands_are_refused(cluster):
     with pytest.raises(psycopg2.OperationalError, match="physical replication is not supported"):
         cluster.connect(replication="true")
     assert find_stream_error(cluster, client_encoding="LATIN1").pgcode == "0A000"
+    cluster.execute("INSERT INTO items VALUES (1)")
     assert find_stream_error(cluster, options={"publication_names": "missing"}).pgcode == "42704"
     assert list_slots(cluster) == ["consumer"]
 

@@ -7,8 +7,8 @@ import pytest
 from support.backups import BACKUP_SETTINGS, FREQUENT_BACKUP_SETTINGS, trigger_backup, truncate_log
 from support.change_stream import (Consumer, create_slot, find_stream_error, get_end_lsn, publish_all_tables, read_rows,
                                    wait_until_inactive)
-from support.data_loss import accept_data_loss
-from support.nodes import delete_shared_memory_record, get_metric, kill_nodes, start_nodes
+from support.data_loss import CERTIFIER_IDS, SURVIVOR_ID, accept_second_data_loss
+from support.nodes import delete_data, delete_shared_memory_record, get_metric, kill_nodes, start_nodes
 from support.replicas import execute_on_server
 from support.waiting import wait_for_result
 
@@ -54,39 +54,37 @@ def test_slot_retains_log(cluster):
     assert read_rows(cluster)[0] == [("1",)]
 
 
-@pytest.mark.cluster(replicas=1, dispatchers=1)
+@pytest.mark.cluster(replicas=1, certifiers=3, dispatchers=1)
 def test_accepted_data_loss_invalidates_slot(cluster):
     publish_all_tables(cluster, SCHEMA)
     create_slot(cluster)
-    kill_nodes(cluster, "certifier-1")
-    delete_shared_memory_record(cluster, "certifier-1")
-    accept_data_loss(cluster, {"certifier-1": "+0d"})
-    start_nodes(cluster, "certifier-1")
+    wait_for_result(lambda: get_metric(cluster, SURVIVOR_ID, "certifier_slot_active") == 0, "the slot at the survivor")
+    kill_nodes(cluster, *CERTIFIER_IDS)
+    for node_id in "certifier-1", "certifier-2":
+        delete_data(cluster, node_id)
+        delete_shared_memory_record(cluster, node_id)
+    accept_second_data_loss(cluster)
     cluster.retry_transaction("INSERT INTO items VALUES (1)")
     check_invalidation(cluster, "accepted data loss")
 
 
 @pytest.mark.cluster(replicas=2, dispatchers=1, settings={"postgres.shared_buffers_mb": 64})
 def test_skipped_version_is_omitted_or_invalidates_slot(cluster):
-    def rename_table(old_name, new_name):
-        execute_on_server(cluster, "replica-2", "SET TRANSACTION READ WRITE;"
-                          " UPDATE pg_class SET relname = %s WHERE relname = %s; COMMIT", (new_name, old_name))
-
     publish_all_tables(cluster, SCHEMA)
     for slot in "consumer", "behind":
         create_slot(cluster, slot)
     cluster.retry_transaction("INSERT INTO items VALUES (1)")
     cluster.retry_transaction("SELECT id, random() FROM items", replica=2)
-    rename_table("items", "damaged")
+    execute_on_server(cluster, "replica-2", "SET TRANSACTION READ WRITE; SET session_replication_role = replica;"
+                      " DELETE FROM items; COMMIT")
     cluster.run_command("cluster", "stop-node", "replica-2")
-    cluster.retry_transaction("INSERT INTO items VALUES (2)")
+    cluster.retry_transaction("UPDATE items SET id = 2")
     version = cluster.get_committed_version()
     with Consumer(cluster) as consumer:
         assert len(consumer.read_transactions(get_end_lsn(cluster))) == 2
     cluster.run_command("cluster", "stop-node", "replica-1")
     start_nodes(cluster, "replica-2")
     cluster.run_command("skip-version", str(version), "--without=replica-1")
-    rename_table("damaged", "items")
     cluster.retry_transaction("INSERT INTO items VALUES (3)")
 
     assert read_rows(cluster, slot="behind") == [[("1",)], [("3",)]]

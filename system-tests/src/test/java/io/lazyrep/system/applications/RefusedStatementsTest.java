@@ -53,7 +53,7 @@ class RefusedStatementsTest {
           "CREATE TABLESPACE other LOCATION '/other'",
           "ALTER SYSTEM SET work_mem = 5000",
           "DROP SUBSCRIPTION changes",
-          "CREATE PUBLICATION changes FOR TABLE items");
+          "CREATE PUBLICATION changes FOR TABLE items WHERE (id > 0)");
 
   @RegisterExtension static final ApplicationCluster CLUSTER = new ApplicationCluster();
 

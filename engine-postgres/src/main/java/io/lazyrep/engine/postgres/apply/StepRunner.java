@@ -120,8 +120,13 @@ final class StepRunner {
     return getPlanner()
         .thenCompose(
             changed -> {
-              for (Call call : changed.planEmptyCalls(basePlanner)) {
-                connection.enqueueUncached(call.sql(), call.parameters());
+              List<Call> calls = changed.planEmptyCalls(basePlanner);
+              if (!calls.isEmpty()) {
+                connection.enqueue("SAVEPOINT row_statements");
+                connection.enqueue("SELECT lazyrep_internal.set_identity_checks(false)");
+                calls.forEach(call -> connection.enqueueUncached(call.sql(), call.parameters()));
+                connection.enqueue("ROLLBACK TO row_statements");
+                connection.enqueue("RELEASE row_statements");
               }
               return connection.sync();
             });

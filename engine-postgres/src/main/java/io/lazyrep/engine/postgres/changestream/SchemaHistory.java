@@ -105,6 +105,9 @@ final class SchemaHistory {
         table = tablesByOid.get(table.parentOid())) {
       lineage.add(table);
     }
+    if (lineage.isEmpty() && !publications.isEmpty()) {
+      throw new IllegalStateException("the log changes table " + name + ", which has no definition");
+    }
     return Optional.ofNullable(
         lineage.isEmpty() ? null : PublishedTable.resolve(lineage, publications.values()));
   }

@@ -11,6 +11,7 @@ import java.util.Map;
 /**
  * A table at one point of the log.
  *
+ * @param kind as {@code pg_class.relkind}
  * @param parentOid that of the table of which it is a partition, or 0
  * @param replicaIdentity as {@code pg_class.relreplident}
  * @param hasSeveralConstraints whether it has more than one unique or exclusion index
@@ -21,7 +22,7 @@ import java.util.Map;
 record TableDefinition(
     long oid,
     TableName name,
-    boolean isPartitioned,
+    char kind,
     long parentOid,
     char replicaIdentity,
     boolean hasSeveralConstraints,
@@ -57,13 +58,21 @@ record TableDefinition(
     return new TableDefinition(
         Long.parseLong(fields.next()),
         new TableName(fields.next(), fields.next()),
-        Boolean.parseBoolean(fields.next()),
+        fields.next().charAt(0),
         Long.parseLong(fields.next()),
         fields.next().charAt(0),
         Boolean.parseBoolean(fields.next()),
         Boolean.parseBoolean(fields.next()),
         readColumns(fields),
         readColumnLists(fields));
+  }
+
+  boolean isPartitioned() {
+    return kind == 'p';
+  }
+
+  boolean isMaterializedView() {
+    return kind == 'm';
   }
 
   boolean hasFullIdentity() {

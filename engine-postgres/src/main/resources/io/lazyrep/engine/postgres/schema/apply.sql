@@ -263,7 +263,7 @@ DECLARE
     index_settings text := nullif(current_setting('lazyrep_internal.index_settings', true), '');
     settings jsonb := coalesce(index_settings, '{}');
     has_named_schemas boolean := false;
-    publication_ids oid[];
+    checks_identity boolean := true;
     has_result boolean := false;
     result bytea;
 BEGIN
@@ -312,8 +312,9 @@ BEGIN
                 has_named_schemas := true;
                 saved_schemas := saved_schemas || lazyrep_internal.grant_schema_usage(
                     saved.relowner, lazyrep_internal.list_named_schemas(table_id));
-            ELSIF SQLSTATE IN ('55000', '42P10') AND NOT is_query AND publication_ids IS NULL THEN
-                publication_ids := lazyrep_internal.toggle_identity_checks(table_id, NULL);
+            ELSIF SQLSTATE IN ('55000', '42P10') AND NOT is_query AND checks_identity THEN
+                checks_identity := false;
+                PERFORM lazyrep_internal.set_identity_checks(false);
             ELSIF is_query OR NOT (stores_all_values OR is_fallback) THEN
                 RAISE;
             ELSE
@@ -322,8 +323,8 @@ BEGIN
             END IF;
         END;
     END LOOP;
-    IF publication_ids IS NOT NULL THEN
-        PERFORM lazyrep_internal.toggle_identity_checks(table_id, publication_ids);
+    IF NOT checks_identity THEN
+        PERFORM lazyrep_internal.set_identity_checks(true);
     END IF;
     -- run_as has reset it.
     PERFORM lazyrep_set_config('lazyrep_internal.index_settings', index_settings, true);

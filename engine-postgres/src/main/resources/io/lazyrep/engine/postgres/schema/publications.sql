@@ -43,7 +43,9 @@ RETURNS TABLE (object_key text, definition text[]) LANGUAGE sql STABLE AS $$
             LATERAL (SELECT nspname::text, typname::text FROM pg_type JOIN pg_namespace n ON n.oid = typnamespace
                 WHERE pg_type.oid = (SELECT lazyrep_internal.find_base_type(type_id))) base)
     SELECT 'table ' || c.oid,
-        ARRAY[c.oid::text, nspname, relname, (relkind = 'p')::text,
+        ARRAY[c.oid::text, nspname, relname,
+            CASE WHEN EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid AND rulename = '_RETURN') THEN 'm'
+                ELSE relkind::text END,
             coalesce((SELECT inhparent FROM pg_inherits WHERE inhrelid = c.oid AND relispartition), 0)::text,
             CASE WHEN relreplident = 'f' AND key_numbers IS NOT NULL THEN 'i' ELSE relreplident::text END,
             (SELECT count(*) > 1 FROM pg_index WHERE indrelid = c.oid AND (indisunique OR indisexclusion)
@@ -63,8 +65,7 @@ RETURNS TABLE (object_key text, definition text[]) LANGUAGE sql STABLE AS $$
                     coalesce(attnum = ANY (key_numbers), relreplident = 'f')::text] || names ORDER BY attnum)
             FROM pg_attribute JOIN types ON type_id = atttypid
             WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped) columns (column_count, has_text_images, column_fields)
-    WHERE c.oid = ANY (table_ids) AND c.oid >= 16384 AND relkind IN ('r', 'p') AND relpersistence = 'p'
-        AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid AND rulename = '_RETURN')
+    WHERE c.oid = ANY (table_ids) AND c.oid >= 16384 AND relkind IN ('r', 'p', 'm')
 $$;
 
 -- Runs in the applier's transaction before the rows that follow DDL, and after the last step.
@@ -78,7 +79,7 @@ BEGIN
         RETURN;
     END IF;
     table_ids := CASE WHEN is_confined THEN lazyrep_internal.list_own_changed_relations()
-        ELSE ARRAY(SELECT oid FROM pg_class WHERE has_publications AND oid >= 16384 AND relkind IN ('r', 'p')) END;
+        ELSE ARRAY(SELECT oid FROM pg_class WHERE has_publications AND oid >= 16384 AND relkind IN ('r', 'p', 'm')) END;
     DELETE FROM lazyrep_internal.definition_history WHERE version IS NULL AND ddl_count = command_count;
     INSERT INTO lazyrep_internal.definition_history (ddl_count, object_key, definition)
     SELECT command_count, object_key, later.definition
@@ -144,17 +145,20 @@ BEGIN
             WHERE prrelid = full_tables.oid OR prrelid IN (SELECT pg_partition_ancestors(full_tables.oid))));
 END $$;
 
--- The server refuses to delete from a published table without a replica identity. The applier must, for a rewrite
--- and for a transaction that is older than the publication. publication_ids are null to suspend those checks, and
--- otherwise the result of that call.
-CREATE OR REPLACE FUNCTION lazyrep_internal.toggle_identity_checks(table_id oid, publication_ids oid[])
-RETURNS oid[] LANGUAGE plpgsql AS $$
+-- The server refuses an update or deletion in a published table without a replica identity. The applier needs them
+-- for a trial, for a rewrite, and for a transaction that is older than the publication.
+CREATE OR REPLACE FUNCTION lazyrep_internal.set_identity_checks(are_enabled boolean) RETURNS void
+LANGUAGE plpgsql AS $$
 DECLARE
-    changed_ids oid[] := coalesce(publication_ids, ARRAY(SELECT oid FROM pg_publication WHERE pubupdate AND pubdelete));
+    statement text;
 BEGIN
-    UPDATE pg_publication SET pubupdate = NOT pubupdate, pubdelete = NOT pubdelete WHERE oid = ANY (changed_ids);
-    PERFORM lazyrep_internal.invalidate_relations(ARRAY[table_id]);
-    RETURN changed_ids;
+    FOR statement IN
+        SELECT format('ALTER PUBLICATION %I SET (publish = %L)', pubname, concat_ws(', ', 'insert',
+            CASE WHEN are_enabled THEN 'update, delete' END, CASE WHEN pubtruncate THEN 'truncate' END))
+        FROM pg_publication
+    LOOP
+        EXECUTE statement;
+    END LOOP;
 END $$;
 
 -- FOR ALL TABLES ---------------------------------------------------------------------------------
