@@ -52,7 +52,8 @@ TRANSACTIONS = [
     # A rewrite publishes no rows, also without a replica identity.
     "CREATE TABLE notes (id int); INSERT INTO notes VALUES (1)",
     "ALTER TABLE notes ADD noise float8 DEFAULT random(); INSERT INTO notes VALUES (2, 0.5)",
-    "ALTER TABLE people DROP age; ALTER TYPE mood RENAME VALUE 'calm' TO 'quiet'; INSERT INTO scalars (id, z) VALUES (3, 'quiet')",
+    "ALTER TABLE people DROP age; ALTER TYPE mood RENAME VALUE 'calm' TO 'quiet';"
+    " INSERT INTO scalars (id, z) VALUES (3, 'quiet')",
     "ALTER TABLE people RENAME TO swapped; ALTER TABLE notes RENAME TO people; INSERT INTO people VALUES (3, 1)",
     "INSERT INTO swapped VALUES (6, 'f')",
     'ALTER PUBLICATION "Some" ADD TABLE keyless', "INSERT INTO keyless VALUES (3, 'c')",

@@ -61,7 +61,8 @@ def test_stream_starts_at_any_position(cluster):
         assert list_ids(consumer.read_transaction()) == [1]
         consumer.confirm_commits()
         wait_for_result(lambda: cluster.execute(
-            "SELECT FROM pg_replication_slots WHERE confirmed_flush_lsn - '0/0' = %s", (consumer.commit_lsn,)), "the confirmation")
+            "SELECT FROM pg_replication_slots WHERE confirmed_flush_lsn - '0/0' = %s", (consumer.commit_lsn,)),
+            "the confirmation")
         kill_nodes(cluster, "dispatcher-1")
     wait_for_result(lambda: cluster.execute("SELECT FROM pg_replication_slots WHERE NOT active", dispatcher=2), "the release")
     with Consumer(cluster, dispatcher=2) as consumer:

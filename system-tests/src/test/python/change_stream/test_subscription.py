@@ -18,7 +18,8 @@ SCHEMA = """
     INSERT INTO counters SELECT generate_series(1, 2000), 0;
     CREATE TABLE entries (id bigserial, note text); ALTER TABLE entries REPLICA IDENTITY FULL;
     CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, length int GENERATED ALWAYS AS (length(email)) STORED, photo text);
-    INSERT INTO users (id, email, photo) SELECT i, 'user' || i, (SELECT string_agg(md5(j::text), '') FROM generate_series(i, 999) j)
+    INSERT INTO users (id, email, photo)
+    SELECT i, 'user' || i, (SELECT string_agg(md5(j::text), '') FROM generate_series(i, 999) j)
     FROM generate_series(1, 3) i;
     CREATE TABLE orders (id int, region int, user_id int REFERENCES users, PRIMARY KEY (id, region)) PARTITION BY LIST (region);
     CREATE TABLE north PARTITION OF orders FOR VALUES IN (1); CREATE TABLE south PARTITION OF orders FOR VALUES IN (2);

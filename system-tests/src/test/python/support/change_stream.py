@@ -194,5 +194,5 @@ def compute_checksums(server):
     """Returns the row count and a checksum of each table in a user's schema."""
     tables = server.execute("SELECT oid::regclass::text FROM pg_class WHERE relkind = 'r' AND oid >= 16384"
                             " AND relnamespace::regnamespace::text !~ '^(lazyrep|pg)_'")
-    return {table: server.execute(f"SET TimeZone = UTC; SELECT count(*), sum(hashtextextended(t::text, 0)) FROM ONLY {table} t")[0]
-            for (table,) in tables}
+    query = "SET TimeZone = UTC; SELECT count(*), sum(hashtextextended(t::text, 0)) FROM ONLY {} t"
+    return {table: server.execute(query.format(table))[0] for (table,) in tables}

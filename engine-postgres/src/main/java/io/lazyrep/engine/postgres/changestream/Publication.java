@@ -21,6 +21,7 @@ record Publication(
   }
 
   boolean includesTable(TableDefinition table) {
-    return (hasAllTables && !table.isMaterializedView()) || table.columnListsByPublication().containsKey(name);
+    return (hasAllTables && !table.isMaterializedView())
+        || table.columnListsByPublication().containsKey(name);
   }
 }

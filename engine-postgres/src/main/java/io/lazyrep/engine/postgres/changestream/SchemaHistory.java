@@ -106,7 +106,8 @@ final class SchemaHistory {
       lineage.add(table);
     }
     if (lineage.isEmpty() && !publications.isEmpty()) {
-      throw new IllegalStateException("the log changes table " + name + ", which has no definition");
+      throw new IllegalStateException(
+          "the log changes table " + name + ", which has no definition");
     }
     return Optional.ofNullable(
         lineage.isEmpty() ? null : PublishedTable.resolve(lineage, publications.values()));
