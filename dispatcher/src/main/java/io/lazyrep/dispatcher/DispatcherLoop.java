@@ -95,6 +95,7 @@ final class DispatcherLoop {
     this.latestConfig = config;
     this.shared = shared;
     incarnation = startIncarnation(0);
+    updateReplicas(config);
   }
 
   SqlServer getServer() {
@@ -113,6 +114,9 @@ final class DispatcherLoop {
 
   void updateReplicas(ClusterConfig config) {
     latestConfig = config;
+    config.nodes().stream()
+        .filter(node -> node.id().equals(shared.node.id()))
+        .forEach(node -> incarnation.cluster().replicas().setZone(node.zone()));
     incarnation.cluster().updateReplicas(config);
     incarnation.activity().setReplicas(config.getNodes(Role.REPLICA));
   }
@@ -150,7 +154,6 @@ final class DispatcherLoop {
         .shareGroups(
             shared.groupOwnersByHistory.computeIfAbsent(historyId, id -> new AtomicReference<>()));
     ActivityService activity = new ActivityService(reactor, server, shared.node);
-    activity.setReplicas(initialConfig.getNodes(Role.REPLICA));
     return new Incarnation(cluster, server, activity);
   }
 
