@@ -64,7 +64,7 @@ final class Session implements Pipeline.Owner {
 
   private boolean hasSyntaxError;
   private Cancellable limitCheck = () -> {};
-  private Cancellable loginTurn = () -> {};
+  private LoginQueue.@Nullable Login login;
   private Cancellable batchTimer = () -> {};
   private boolean isAdmitted;
   private boolean hasStarted;
@@ -134,7 +134,7 @@ final class Session implements Pipeline.Owner {
   }
 
   private void enqueueLogin() {
-    loginTurn = server.logins.enqueue(context.getGuard().wrapCallback(this::reportParameters));
+    login = server.logins.enqueue(context.getGuard().wrapCallback(this::reportParameters));
   }
 
   /** Has an engine validate the startup parameters and report the initial ones. */
@@ -152,7 +152,7 @@ final class Session implements Pipeline.Owner {
     pipeline.commit(
         () -> {
           hasStarted = true;
-          loginTurn.cancel();
+          Optional.ofNullable(login).ifPresent(LoginQueue.Login::onStarted);
           server.sessions.put(cancelKey.processId(), monitor);
           context.adoptDefaults();
           context.getParameters().writeChanges(output.getBuffer());
@@ -252,7 +252,7 @@ final class Session implements Pipeline.Owner {
 
   void release() {
     limitCheck.cancel();
-    loginTurn.cancel();
+    Optional.ofNullable(login).ifPresent(Cancellable::cancel);
     batchTimer.cancel();
     server.sessions.remove(cancelKey.processId());
     server.registry.unregister(cancelKey);

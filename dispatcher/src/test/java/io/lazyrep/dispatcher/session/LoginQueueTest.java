@@ -2,7 +2,6 @@ package io.lazyrep.dispatcher.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lazyrep.core.runtime.Cancellable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +16,7 @@ class LoginQueueTest {
 
   @Test
   void startsTheNextLoginWhenOneEndsAndSkipsCancelledOnes() {
-    List<Cancellable> logins = enqueueLogins(5);
+    List<LoginQueue.Login> logins = enqueueLogins(5);
     assertThat(startedIndexes).containsExactly(0, 1);
     logins.get(2).cancel();
     logins.get(0).cancel();
@@ -29,10 +28,24 @@ class LoginQueueTest {
   @Test
   void startsMoreAtOnceTheLongerLoginsWait() {
     enqueueLogins(1000);
-    cluster.runForMillis(990);
-    assertThat(startedIndexes).hasSize(100);
-    cluster.runForMillis(4500);
+    cluster.runForMillis(5990);
+    assertThat(startedIndexes).hasSize(400);
+    cluster.runForMillis(3000);
     assertThat(startedIndexes).hasSize(1000).isSorted();
+  }
+
+  @Test
+  void pausesAfterAStartThatWasDelayed() {
+    List<LoginQueue.Login> logins = enqueueLogins(5);
+    cluster.runForMillis(1);
+    logins.get(0).onStarted();
+    cluster.runForMillis(4);
+    assertThat(startedIndexes).hasSize(3);
+    logins.get(1).onStarted();
+    cluster.runForMillis(12);
+    assertThat(startedIndexes).hasSize(3);
+    cluster.runForMillis(2);
+    assertThat(startedIndexes).hasSize(4);
   }
 
   @Test
@@ -62,7 +75,7 @@ class LoginQueueTest {
     return client;
   }
 
-  private List<Cancellable> enqueueLogins(int count) {
+  private List<LoginQueue.Login> enqueueLogins(int count) {
     return IntStream.range(0, count)
         .mapToObj(index -> queue.enqueue(() -> startedIndexes.add(index)))
         .toList();
