@@ -6,8 +6,9 @@ import signal
 import threading
 
 from support.disks import get_fault_path
-from support.nodes import get_process_id, start_nodes
+from support.nodes import get_process_id, has_exited, is_node_up, start_nodes
 from support.processes import list_process_tree, pause_processes
+from support.waiting import wait_for_result
 
 # The default period of a Linux CPU quota.
 THROTTLE_PERIOD_SECONDS = 0.1
@@ -30,6 +31,17 @@ def kill_nodes(cluster, *node_ids):
 
 def stop_nodes(cluster, *node_ids):
     return signal_nodes(signal.SIGTERM, cluster, *node_ids)
+
+
+@contextlib.contextmanager
+def restart_in_turn(cluster, *node_ids):
+    """Restarts each node as soon as the previous one is healthy, before the block starts."""
+    for node_id in node_ids:
+        process_id = get_process_id(cluster, node_id)
+        with stop_nodes(cluster, node_id):
+            wait_for_result(lambda: has_exited(process_id), f"the exit of {node_id}")
+        wait_for_result(lambda: is_node_up(cluster, node_id), f"the start of {node_id}")
+    yield
 
 
 def pause_nodes(cluster, *node_ids):

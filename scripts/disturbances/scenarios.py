@@ -31,6 +31,7 @@ class FaultScenario:
     delayed_prefixes: tuple = ()
     has_disk_faults: bool = False
     has_zones: bool = False
+    has_steps: bool = False
 
 
 def lag_applier(cluster, replica_id):
@@ -60,6 +61,8 @@ def create_scenarios():
     return scenarios | {
         "applier-lag": FaultScenario(lambda _: [REPLICA_ID], lag_applier, allowed_seconds=0),
         "dispatcher-stopped": FaultScenario(lambda _: ["dispatcher-2"], faults.stop_nodes, **restart),
+        "rolling-restart": FaultScenario(DisturbedCluster.list_node_ids, faults.restart_in_turn, fault_seconds=90,
+                                         has_steps=True),
         "zone-killed": FaultScenario(DisturbedCluster.list_leader_zone, faults.kill_nodes, has_zones=True, **restart),
         "zone-paused": FaultScenario(DisturbedCluster.list_leader_zone, faults.pause_nodes, settle_seconds=10, has_zones=True),
     }
@@ -94,4 +97,5 @@ def measure_faults(cluster, options, rate, scenarios):
         # A commit whose connection has closed cannot be retried.
         has_only_lost_commits = "dispatcher-" in description and step["failed"] == step["unknown_outcomes"]
         yield Result(description, seconds, scenario.fault_seconds, scenario.allowed_seconds, options.limit_ms,
-                     0 if has_only_lost_commits else sum(second["failed"] for second in seconds))
+                     0 if has_only_lost_commits else sum(second["failed"] for second in seconds),
+                     has_steps=scenario.has_steps)
