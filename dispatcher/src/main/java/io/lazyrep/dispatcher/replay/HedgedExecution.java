@@ -383,7 +383,7 @@ public final class HedgedExecution implements Attempt.Listener {
     Analysis analysis = statement == null ? null : session.getAnalyses().findAnalysis(statement);
     return analysis != null
         && analysis.isDiscardable()
-        && (analysis.isPlainRead() || cluster.leases().getHomeId().isEmpty())
+        && !transaction.contention.isContended()
         && home == null
         && resendCount == 0
         && start.mode() == TransactionStart.Mode.NORMAL

@@ -1,0 +1,41 @@
+"""A dispatcher warms a standby replica with copies of real statements, which must have no effect."""
+
+import contextlib
+
+import pytest
+
+from support.nodes import get_process_id
+from support.processes import list_backend_pids
+from support.sql import execute, retry_transaction
+from support.waiting import wait_until
+
+# Mirrors start once ReplicaWarmer.WARM_ATTEMPT_COUNT attempts have run on one replica.
+WARM_ATTEMPT_COUNT = 3000
+ROUND_COUNT = 200
+SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ"
+
+
+@pytest.mark.cluster(replicas=2, dispatchers=1, settings={"dispatcher.event_loops": 1})
+def test_mirrors_leave_no_trace(cluster):
+    with contextlib.closing(cluster.connect()) as connection:
+        execute(connection, """CREATE TABLE shows (id int PRIMARY KEY, sold int); INSERT INTO shows VALUES (1, 0);
+                               CREATE TABLE orders (id int PRIMARY KEY)""")
+        execute(connection, "SET lazyrep.replica = 'replica-1'")
+        for index in range(WARM_ATTEMPT_COUNT):
+            execute(connection, "SELECT %s", (index,))
+        execute(connection, "RESET lazyrep.replica")
+        initial_version = cluster.get_committed_version()
+
+        for index in range(ROUND_COUNT):
+            retry_transaction(connection, "UPDATE shows SET sold = sold + 1 WHERE id = 1")
+            execute(connection, SNAPSHOT)
+            execute(connection, "INSERT INTO orders VALUES (%s)", (index,))
+            execute(connection, "ROLLBACK")
+
+    [(table_path,)] = cluster.execute("SELECT pg_relation_filepath('orders')", replica=2)
+    assert list_backend_pids(get_process_id(cluster, "replica-2"), table_path, is_agent=False), "no mirror has run"
+    assert cluster.get_committed_version() == initial_version + ROUND_COUNT
+    for replica in (1, 2):
+        assert cluster.execute("SELECT sold, (SELECT count(*) FROM orders) FROM shows", replica=replica) == [(ROUND_COUNT, 0)]
+    count_locks_sql = "SELECT count(*) FROM pg_locks WHERE relation = 'orders'::regclass"
+    assert wait_until(lambda: cluster.execute(count_locks_sql, replica=2) == [(0,)], 30), "a mirror is still open"
