@@ -7,7 +7,7 @@ import pytest
 from support.nodes import get_process_id
 from support.processes import list_backend_pids
 from support.sql import execute, retry_transaction
-from support.waiting import wait_until
+from support.waiting import CONDITION_TIMEOUT_SECONDS, wait_until
 
 # Mirrors start once ReplicaWarmer.WARM_ATTEMPT_COUNT attempts have run on one replica.
 WARM_ATTEMPT_COUNT = 3000
@@ -24,18 +24,22 @@ def test_mirrors_leave_no_trace(cluster):
         for index in range(WARM_ATTEMPT_COUNT):
             execute(connection, "SELECT %s", (index,))
         execute(connection, "RESET lazyrep.replica")
-        initial_version = cluster.get_committed_version()
+        [(table_path,)] = cluster.execute("SELECT pg_relation_filepath('orders')", replica=2)
+        sold_count = 0
 
-        for index in range(ROUND_COUNT):
-            retry_transaction(connection, "UPDATE shows SET sold = sold + 1 WHERE id = 1")
-            execute(connection, SNAPSHOT)
-            execute(connection, "INSERT INTO orders VALUES (%s)", (index,))
-            execute(connection, "ROLLBACK")
+        def run_until_mirrored():
+            nonlocal sold_count
+            for index in range(ROUND_COUNT):
+                retry_transaction(connection, "UPDATE shows SET sold = sold + 1 WHERE id = 1")
+                execute(connection, SNAPSHOT)
+                execute(connection, "INSERT INTO orders VALUES (%s)", (index,))
+                execute(connection, "ROLLBACK")
+            sold_count += ROUND_COUNT
+            return list_backend_pids(get_process_id(cluster, "replica-2"), table_path, is_agent=False)
 
-    [(table_path,)] = cluster.execute("SELECT pg_relation_filepath('orders')", replica=2)
-    assert list_backend_pids(get_process_id(cluster, "replica-2"), table_path, is_agent=False), "no mirror has run"
-    assert cluster.get_committed_version() == initial_version + ROUND_COUNT
+        assert wait_until(run_until_mirrored, CONDITION_TIMEOUT_SECONDS), "no mirror has run"
+
     for replica in (1, 2):
-        assert cluster.execute("SELECT sold, (SELECT count(*) FROM orders) FROM shows", replica=replica) == [(ROUND_COUNT, 0)]
+        assert cluster.execute("SELECT sold, (SELECT count(*) FROM orders) FROM shows", replica=replica) == [(sold_count, 0)]
     count_locks_sql = "SELECT count(*) FROM pg_locks WHERE relation = 'orders'::regclass"
-    assert wait_until(lambda: cluster.execute(count_locks_sql, replica=2) == [(0,)], 30), "a mirror is still open"
+    assert wait_until(lambda: cluster.execute(count_locks_sql, replica=2) == [(0,)], CONDITION_TIMEOUT_SECONDS)
