@@ -2,7 +2,9 @@ package io.lazyrep.dispatcher.barrier;
 
 /** Samples of when this event loop learned of committed versions. It converts lag into time. */
 public final class CommitHistory {
-  private static final int CAPACITY = 2048;
+  /** The history must be longer than the deferral of a lazy replica and the lag of a failed one. */
+  private static final int CAPACITY = 8192;
+
   private static final long SAMPLE_INTERVAL_NANOS = 1_000_000;
 
   private final long[] versions = new long[CAPACITY];

@@ -42,6 +42,9 @@ public final class Applier {
   private record StoredState(
       LogPosition position, ParallelBatch.@Nullable Incomplete incompleteBatch) {}
 
+  /** A batch of this many writesets is merged while it is decoded, which saves its steps' memory. */
+  private static final int MIN_STREAMED_WRITESETS = 1000;
+
   private final BackendConnection connection;
   private final Executor eventLoop;
   private final LockTableRecovery lockTable;
@@ -356,6 +359,23 @@ public final class Applier {
   }
 
   private CompletableFuture<Void> applySerially(
+      List<CommittedWriteset> batch, LogPosition target, ApplyMode mode) {
+    long batchBytes = countBytes(batch);
+    if (batch.size() < MIN_STREAMED_WRITESETS || batchBytes > ParallelApplier.MAX_BATCH_BYTES) {
+      return applyDecoded(batch, target, mode);
+    }
+    RowPlanner current = planner;
+    StepIterator steps = new StepIterator(batch);
+    return Changes.computeInlineIfSmall(
+            batchBytes, eventLoop, () -> current.planSteps(() -> steps, mode))
+        .thenCompose(
+            calls ->
+                steps.hasSeenTruncation()
+                    ? applyDecoded(batch, target, mode)
+                    : applyPipelined(calls, target));
+  }
+
+  private CompletableFuture<Void> applyDecoded(
       List<CommittedWriteset> batch, LogPosition target, ApplyMode mode) {
     long batchBytes = countBytes(batch);
     boolean changesSchema = batch.get(0).changesSchema();

@@ -34,7 +34,7 @@ final class ParallelApplier {
   private static final Logger LOG = LoggerFactory.getLogger(ParallelApplier.class);
 
   /** All statements of a parallel batch are in memory at once. */
-  private static final int MAX_BATCH_BYTES = 4 << 20;
+  static final int MAX_BATCH_BYTES = 16 << 20;
 
   /** Planning more writesets than this would delay the transactions on the event loop. */
   private static final int MAX_INLINE_WRITESETS = 200;
