@@ -35,6 +35,7 @@ final class AdminConnection implements LinkHandler<ReplicaAdminRequest, ReplicaA
       agent.requestRebuild(new RebuildCause(request.reason(), RebuildCause.Kind.DAMAGED));
       link.send(new ReplicaAdminResponse.Accepted());
     } else if (message instanceof ReplicaAdminRequest.ReadApplyState) {
+      agent.recordObservation();
       ApplyFailures failures = agent.getApplyFailures();
       link.send(
           new ReplicaAdminResponse.ApplyState(

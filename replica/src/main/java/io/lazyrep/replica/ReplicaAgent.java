@@ -75,6 +75,11 @@ public final class ReplicaAgent {
   /** Also the time for attempts to arrive that a dispatcher sent before it knew of a drain. */
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(50);
 
+  /** The status explains a longer deferral, whose versions would look like lag. */
+  private static final Duration MIN_REPORTED_DEFERRAL = Duration.ofMillis(200);
+
+  private static final String LAZY_DETAIL = "lazy: applies in large batches until it is needed";
+
   private static final long TICKS_PER_DEFERRED_HEARTBEAT =
       ReplicaResponse.DEFERRED_HEARTBEAT_INTERVAL.dividedBy(ReplicaResponse.HEARTBEAT_INTERVAL);
 
@@ -110,6 +115,7 @@ public final class ReplicaAgent {
 
   private volatile long committedVersion;
   private volatile boolean isServing;
+  private volatile boolean isLazy;
   private volatile String lastFailure = "";
 
   public ReplicaAgent(
@@ -208,7 +214,7 @@ public final class ReplicaAgent {
     String progress = "applied version " + applied + " of " + Math.max(applied, committedVersion);
     String detail =
         isUp
-            ? ""
+            ? (isLazy ? LAZY_DETAIL : "")
             : problem.isEmpty()
                 ? progress
                 : progress + "; " + applyFailures.describeFailure() + problem;
@@ -386,7 +392,10 @@ public final class ReplicaAgent {
       sendHeartbeats();
       dispatchers.forEach(DispatcherConnection::failAll);
     }
-    stallDetector.recordCheck(appliedVersion.get(), heldTables.isEmpty() ? committedVersion : 0);
+    isLazy = pacing.isLazy() && applyLag.getDeferredNanos() > MIN_REPORTED_DEFERRAL.toNanos();
+    stallDetector.recordCheck(
+        appliedVersion.get(),
+        heldTables.isEmpty() && !applyLag.isDeferring() ? committedVersion : 0);
     ReplicaResponse.Heartbeat heartbeat = findPeriodicHeartbeat();
     if (heartbeat != null) {
       boolean includesDeferred = ++tickCount % TICKS_PER_DEFERRED_HEARTBEAT == 0;
@@ -400,7 +409,7 @@ public final class ReplicaAgent {
 
   /** Must follow each change of the links, or of their {@link ReplicaRequest.Defer}. */
   public void updateLaziness() {
-    pacing.setLazy(
+    pacing.setLinksDeferred(
         !dispatchers.isEmpty() && dispatchers.stream().allMatch(DispatcherConnection::isDeferred));
     advanceApply();
   }
@@ -435,6 +444,12 @@ public final class ReplicaAgent {
         images.hasOpenImage(),
         certifier.hasLeaderContact() && engine.getCallFailure() == null,
         isServing && homeHandover != null && !homeHandover.isComplete());
+  }
+
+  /** As {@link ApplyPacing#recordObservation}. */
+  void recordObservation() {
+    pacing.recordObservation();
+    advanceApply();
   }
 
   private void advanceApply() {

@@ -252,7 +252,7 @@ class ReplicaAgentTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 20, 300", "true, 3, 30"})
+  @CsvSource({"false, 20, 300", "true, 1, 30"})
   void appliesAndSendsHeartbeatsLessOftenOnADeferredLink(
       boolean isDeferred, int batchCount, int heartbeatCount) {
     deferLink(isDeferred);
@@ -270,7 +270,8 @@ class ReplicaAgentTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"attempt", "end of the deferral", "schema change", "snapshot"})
+  @ValueSource(
+      strings = {"attempt", "end of the deferral", "schema change", "snapshot", "observation"})
   void catchesUpAtOnceAfter(String event) {
     deferLink(true);
     commitForMillis(800);
@@ -278,6 +279,7 @@ class ReplicaAgentTest {
     switch (event) {
       case "attempt" -> startAttempt(1, 800);
       case "end of the deferral" -> link.send(new ReplicaRequest.Defer(false));
+      case "observation" -> adminLink.send(new ReplicaAdminRequest.ReadApplyState());
       case "schema change" -> certifier.commit("seats", true);
       default -> agent.openSnapshotAt(800L, Duration.ofSeconds(1));
     }
@@ -291,14 +293,31 @@ class ReplicaAgentTest {
     commitForMillis(900);
     assertThat(getLastDelayMillis()).isBetween(800L, 920L);
     assertThat(metrics.get("lazyrep.replica.lag_versions").gauge().value()).isZero();
-    commitForMillis(200);
-    assertThat(engine.position.version()).isGreaterThan(900);
+    assertThat(agent.getStatus().isUp()).isTrue();
+    assertThat(agent.getStatus().detail()).startsWith("lazy");
+    runOneSecond();
+    assertThat(engine.position.version()).isEqualTo(900);
+    assertThat(agent.getStatus().detail()).isEmpty();
     assertThat(metrics.get("lazyrep.replica.apply_lag").timer().max(MILLISECONDS)).isLessThan(10);
 
     engine.stallsApply = true;
-    commitForMillis(3000);
-    assertThat(getLastDelayMillis()).isBetween(900L, 1020L);
-    assertThat(metrics.get("lazyrep.replica.lag_versions").gauge().value()).isGreaterThan(3000);
+    commitForMillis(9000);
+    assertThat(getLastDelayMillis()).isLessThan(5020L);
+    assertThat(metrics.get("lazyrep.replica.lag_versions").gauge().value()).isEqualTo(9000);
+    commitForMillis(6100);
+    assertThat(agent.getStatus().isUp()).isFalse();
+  }
+
+  @Test
+  void limitsTheBacklogOfALazyReplica() {
+    deferLink(true);
+    for (int millis = 0; millis < 3000; millis++) {
+      IntStream.range(0, 40).forEach(index -> certifier.commit("seats", false));
+      network.runFor(Duration.ofMillis(1));
+    }
+    assertThat(engine.batchSizes.stream().skip(1).toList())
+        .hasSizeGreaterThanOrEqualTo(3)
+        .allMatch(size -> size >= 22_400 && size <= 32_000);
   }
 
   private long getLastDelayMillis() {

@@ -7,6 +7,7 @@ import io.lazyrep.cli.admin.Polling;
 import io.lazyrep.cli.admin.ReplicaVerifier;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -49,6 +50,10 @@ final class ReplicaComparison {
 
   /** Returns an empty text if every replica serves and has applied {@code version}. */
   static String describeLaggingReplicas(ClusterClient client, long version) {
+    // The request keeps lazy replicas current.
+    client.fetchApplyStates(
+        client.getCluster().getNodes(Role.REPLICA).stream().map(NodeConfig::id).toList(),
+        STATUS_TIMEOUT);
     return ClusterStatus.collect(client, STATUS_TIMEOUT, node -> node.role() == Role.REPLICA)
         .nodes()
         .stream()

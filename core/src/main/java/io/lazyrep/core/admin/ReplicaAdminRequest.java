@@ -25,6 +25,8 @@ public sealed interface ReplicaAdminRequest {
   /** Takes the replica out of service, and replaces its data with a peer's or a backup. */
   record Rebuild(String reason) implements ReplicaAdminRequest {}
 
-  /** Asks for a {@link ReplicaAdminResponse.ApplyState}. */
+  /**
+   * Asks for a {@link ReplicaAdminResponse.ApplyState}. A lazy replica then stays current for 10 s.
+   */
   record ReadApplyState() implements ReplicaAdminRequest {}
 }

@@ -1,5 +1,6 @@
 package io.lazyrep.replica.apply;
 
+import io.lazyrep.core.Hashing;
 import io.lazyrep.core.runtime.Scheduler;
 import java.time.Duration;
 
@@ -11,6 +12,9 @@ public final class ApplyPacing {
   /** A batch that a transaction waits for becomes visible at once, so its size is limited. */
   static final Limits CATCH_UP = new Limits(0, 2000, 1 << 20);
 
+  /** After the stream has paused for this long, a batch will not grow soon and is due. */
+  static final long MAX_QUIET_NANOS = Duration.ofMillis(500).toNanos();
+
   private static final long IDLE_AFTER_NANOS = Duration.ofMillis(50).toNanos();
   private static final long MIN_ACTIVE_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
   private static final long MAX_ACTIVE_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
@@ -21,7 +25,15 @@ public final class ApplyPacing {
   /** An idle replica may be needed at once, so it keeps a backlog of only about 15 ms of work. */
   private static final Limits IDLE = new Limits(Duration.ofMillis(150).toNanos(), 500, 1 << 20);
 
-  private static final Limits LAZY = new Limits(Duration.ofSeconds(1).toNanos(), 8000, 4 << 20);
+  /** The largest backlog of a lazy replica, which it applies in about 0.5 s. */
+  private static final Limits LAZY = new Limits(Duration.ofSeconds(5).toNanos(), 32_000, 16 << 20);
+
+  /**
+   * Each lazy batch draws its share of the limits, so that the replicas' batches do not coincide.
+   */
+  private static final int MIN_LAZY_PERCENT = 70;
+
+  private static final long OBSERVATION_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** At a lower rate of writesets, a lazy replica would save almost nothing. */
   private static final int MIN_LAZY_WRITESETS = 16;
@@ -32,20 +44,32 @@ public final class ApplyPacing {
   private final Scheduler scheduler;
   private long lastTransactionNanos;
   private long activeIntervalNanos = MIN_ACTIVE_INTERVAL_NANOS;
-  private boolean isLazy;
+  private long observationEndNanos;
+  private Limits lazyLimits = LAZY;
+  private boolean areLinksDeferred;
 
   public ApplyPacing(Scheduler scheduler) {
     this.scheduler = scheduler;
     lastTransactionNanos = scheduler.getNanoTime();
+    observationEndNanos = lastTransactionNanos;
   }
 
   public void recordTransaction() {
     lastTransactionNanos = scheduler.getNanoTime();
   }
 
-  /** {@code lazy} is whether every dispatcher has announced that it sends no transactions. */
-  public void setLazy(boolean lazy) {
-    isLazy = lazy;
+  /** An operator's command polls the applied version, so the replica is not lazy for a while. */
+  public void recordObservation() {
+    observationEndNanos = scheduler.getNanoTime() + OBSERVATION_NANOS;
+  }
+
+  /** {@code deferred} is whether every dispatcher has announced that it sends no transactions. */
+  public void setLinksDeferred(boolean deferred) {
+    areLinksDeferred = deferred;
+  }
+
+  public boolean isLazy() {
+    return areLinksDeferred && isIdle() && scheduler.getNanoTime() - observationEndNanos >= 0;
   }
 
   /** Whether it has had no transaction recently, which also defers the stream. */
@@ -54,6 +78,14 @@ public final class ApplyPacing {
   }
 
   void recordBatch(long durationNanos) {
+    int percent =
+        MIN_LAZY_PERCENT
+            + Math.floorMod(Hashing.combine(0, scheduler.getNanoTime()), 101 - MIN_LAZY_PERCENT);
+    lazyLimits =
+        new Limits(
+            LAZY.intervalNanos() / 100 * percent,
+            LAZY.writesetCount() / 100 * percent,
+            LAZY.byteCount() / 100 * percent);
     activeIntervalNanos =
         Math.max(
             MIN_ACTIVE_INTERVAL_NANOS,
@@ -65,6 +97,6 @@ public final class ApplyPacing {
     if (!isIdle()) {
       return new Limits(activeIntervalNanos, CATCH_UP.writesetCount(), CATCH_UP.byteCount());
     }
-    return isLazy && queuedCount >= MIN_LAZY_WRITESETS ? LAZY : IDLE;
+    return isLazy() && queuedCount >= MIN_LAZY_WRITESETS ? lazyLimits : IDLE;
   }
 }

@@ -106,6 +106,7 @@ public final class StreamApplier implements CertifierClient.StreamListener {
   private long startedVersion;
   private long startedHash;
   private long lastBatchNanoTime;
+  private long lastWritesetNanoTime;
   private long timerNanoTime;
 
   /** The last version whose apply other nodes may wait for without asking this replica. */
@@ -237,6 +238,7 @@ public final class StreamApplier implements CertifierClient.StreamListener {
       queuedBytes += getSize(queue.getLast());
       engine.prefetch(queue.getLast());
     }
+    lastWritesetNanoTime = scheduler.getNanoTime();
     onCommittedVersion(receivedVersion);
     advance();
   }
@@ -351,8 +353,12 @@ public final class StreamApplier implements CertifierClient.StreamListener {
 
   private void applyWhenDue() {
     ApplyPacing.Limits limits = getDueLimits();
-    long dueNanoTime = lastBatchNanoTime + limits.intervalNanos();
-    long delayNanos = dueNanoTime - scheduler.getNanoTime();
+    long nowNanos = scheduler.getNanoTime();
+    long delayNanos =
+        Math.min(
+            lastBatchNanoTime + limits.intervalNanos() - nowNanos,
+            lastWritesetNanoTime + ApplyPacing.MAX_QUIET_NANOS - nowNanos);
+    long dueNanoTime = nowNanos + delayNanos;
     if (delayNanos <= 0 || hasFullBatch(limits)) {
       endDeferral();
       apply(listNextBatch());

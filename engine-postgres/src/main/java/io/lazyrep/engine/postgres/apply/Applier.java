@@ -42,7 +42,9 @@ public final class Applier {
   private record StoredState(
       LogPosition position, ParallelBatch.@Nullable Incomplete incompleteBatch) {}
 
-  /** A batch of this many writesets is merged while it is decoded, which saves its steps' memory. */
+  /**
+   * A batch of this many writesets is merged while it is decoded, which saves its steps' memory.
+   */
   private static final int MIN_STREAMED_WRITESETS = 1000;
 
   private final BackendConnection connection;

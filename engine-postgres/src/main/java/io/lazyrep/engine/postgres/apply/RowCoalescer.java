@@ -1,42 +1,39 @@
 package io.lazyrep.engine.postgres.apply;
 
 import io.lazyrep.engine.postgres.catalog.Table;
-import io.lazyrep.engine.postgres.changes.ByteString;
 import io.lazyrep.engine.postgres.changes.ImageMultiset;
 import io.lazyrep.engine.postgres.changes.RowImage;
 import io.lazyrep.engine.postgres.changes.Step;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Merges consecutive changes of one table, so that each row is written at most once. */
 final class RowCoalescer {
-  /** What happens to the row with one identity, or to the copies of one image. */
-  private static final class RowState {
-    byte @Nullable [] deleted;
-    byte @Nullable [] updated;
-    byte @Nullable [] inserted;
-  }
-
   /**
    * Updates in key order visit fewer cold pages. Below this count, the sort costs what it gains.
    */
   private static final int MIN_SORTED_ROWS = 1000;
 
   private final Table table;
-  private final Map<ByteString, RowState> states = new LinkedHashMap<>();
+  private final KeyIndex identities = new KeyIndex();
 
-  /** The steps that are not in {@link #states}. A single step and mere insertions need no merge. */
+  /** What happens to the row with each index of {@link #identities}. */
+  private final List<byte @Nullable []> deleted = new ArrayList<>();
+
+  private final List<byte @Nullable []> updated = new ArrayList<>();
+  private final List<byte @Nullable []> inserted = new ArrayList<>();
+
+  /** The steps that are not merged yet. A single step and mere insertions need no merge. */
   private final List<Step.Rows> pendingSteps = new ArrayList<>();
 
   private boolean onlyInserts = true;
   private boolean isLegacy;
   private int stepCount;
   private int maxInsertionSize;
-  private int repeatedUpdateCount;
 
   RowCoalescer(Table table) {
     this.table = table;
@@ -54,7 +51,7 @@ final class RowCoalescer {
     pendingSteps.add(step);
     if (stepCount > 1 && !onlyInserts && !table.identity().isEmpty()) {
       normalizeImages();
-      pendingSteps.forEach(this::updateStates);
+      pendingSteps.forEach(this::mergeStep);
       pendingSteps.clear();
     }
   }
@@ -74,11 +71,6 @@ final class RowCoalescer {
     return maxInsertionSize >= minRowCount;
   }
 
-  /** Whether so many updates have replaced others that many rows may end as they have started. */
-  boolean hasManyRepeatedUpdates() {
-    return states.size() >= MIN_SORTED_ROWS && repeatedUpdateCount >= states.size() / 2;
-  }
-
   Step.Rows merge() {
     if (stepCount == 1) {
       return pendingSteps.get(0);
@@ -96,7 +88,7 @@ final class RowCoalescer {
       }
       images.drainTo(merged.deleted(), merged.inserted());
     } else {
-      listStates(merged);
+      addMergedRows(merged);
     }
     return merged;
   }
@@ -111,49 +103,49 @@ final class RowCoalescer {
     }
   }
 
-  private void updateStates(Step.Rows step) {
+  private void mergeStep(Step.Rows step) {
     for (byte[] image : step.deleted()) {
-      RowState state = getState(image);
-      if (state.inserted == null) {
-        state.deleted = image;
+      int row = findRow(image);
+      if (inserted.set(row, null) == null) {
+        deleted.set(row, image);
       }
-      state.inserted = null;
-      state.updated = null;
+      updated.set(row, null);
     }
     for (byte[] image : step.updated()) {
-      RowState state = getState(image);
-      if (state.inserted == null) {
-        repeatedUpdateCount += state.updated == null ? 0 : 1;
-        state.updated = image;
-      } else {
-        state.inserted = image;
-      }
+      int row = findRow(image);
+      (inserted.get(row) == null ? updated : inserted).set(row, image);
     }
     for (byte[] image : step.inserted()) {
-      getState(image).inserted = image;
+      inserted.set(findRow(image), image);
     }
   }
 
-  private void listStates(Step.Rows merged) {
-    List<Map.Entry<ByteString, RowState>> updates = new ArrayList<>();
-    for (Map.Entry<ByteString, RowState> entry : states.entrySet()) {
-      addIfPresent(merged.deleted(), entry.getValue().deleted);
-      addIfPresent(merged.inserted(), entry.getValue().inserted);
-      if (entry.getValue().updated != null) {
-        updates.add(entry);
-      }
+  /** The order is part of the stored format, through {@link WorkerFunction#getPlanHash}. */
+  private void addMergedRows(Step.Rows merged) {
+    deleted.forEach(image -> addIfPresent(merged.deleted(), image));
+    inserted.forEach(image -> addIfPresent(merged.inserted(), image));
+    int[] rows =
+        IntStream.range(0, updated.size()).filter(row -> updated.get(row) != null).toArray();
+    if (identities.getSize() >= MIN_SORTED_ROWS) {
+      IntArrays.mergeSort(rows, identities::compareKeys);
     }
-    if (states.size() >= MIN_SORTED_ROWS) {
-      updates.sort(Map.Entry.comparingByKey());
+    for (int row : rows) {
+      addIfPresent(merged.updated(), updated.get(row));
     }
-    updates.forEach(entry -> addIfPresent(merged.updated(), entry.getValue().updated));
   }
 
-  private RowState getState(byte[] image) {
-    ByteString identity =
-        RowImage.parse(image, table.hasTextImages(), table.columns().size())
-            .selectFields(table.identityFields());
-    return states.computeIfAbsent(identity, key -> new RowState());
+  private int findRow(byte[] image) {
+    int row =
+        identities.addKey(
+            RowImage.parse(image, table.hasTextImages(), table.columns().size())
+                .selectFields(table.identityFields())
+                .bytes());
+    if (row == updated.size()) {
+      deleted.add(null);
+      updated.add(null);
+      inserted.add(null);
+    }
+    return row;
   }
 
   private static void addIfPresent(List<byte[]> images, byte @Nullable [] image) {

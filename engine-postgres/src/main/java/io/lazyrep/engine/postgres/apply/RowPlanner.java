@@ -82,7 +82,7 @@ final class RowPlanner {
 
   private void addMergedCalls(List<Supplier<Call>> calls, RowCoalescer coalescer, ApplyMode mode) {
     Step.Rows rows = coalescer.merge();
-    addRowCalls(calls, rows, mode, coalescer);
+    addRowCalls(calls, rows, mode, coalescer.keepsComputedValues());
     if (mode == ApplyMode.DIRECT) {
       addAnalysisCall(calls, rows);
     }
@@ -128,7 +128,7 @@ final class RowPlanner {
             workers.get(worker),
             parts.get(worker),
             ApplyMode.DIRECT,
-            coalescer);
+            coalescer.keepsComputedValues());
         if (parts.get(worker).inserted().size() > parts.get(largestWorker).inserted().size()) {
           largestWorker = worker;
         }
@@ -154,7 +154,7 @@ final class RowPlanner {
       RowStatements current = getStatements(table);
       Table oldTable = previous.catalog.findTable(table.oid());
       if (oldTable == null || !current.equals(previous.getStatements(oldTable))) {
-        Stream.of(current.delete(), current.update(), current.changedUpdate(), current.insert())
+        Stream.of(current.delete(), current.update(), current.insert())
             .filter(Objects::nonNull)
             .forEach(sql -> calls.add(ImageArrays.bindImages(table, sql, List.of(), false)));
       }
@@ -167,8 +167,7 @@ final class RowPlanner {
   }
 
   private void addRowCalls(
-      List<Supplier<Call>> calls, Step.Rows rows, ApplyMode mode, RowCoalescer coalescer) {
-    boolean keepsComputedValues = coalescer.keepsComputedValues();
+      List<Supplier<Call>> calls, Step.Rows rows, ApplyMode mode, boolean keepsComputedValues) {
     Table table = getTable(rows.table());
     RowStatements tableStatements =
         keepsComputedValues ? getLegacyStatements(table) : getStatements(table);
@@ -178,11 +177,7 @@ final class RowPlanner {
       tableStatements = RowStatements.create(table);
     }
     addCalls(calls, table, delete, rows.deleted(), mode);
-    String update =
-        mode == ApplyMode.DIRECT && coalescer.hasManyRepeatedUpdates()
-            ? tableStatements.changedUpdate()
-            : tableStatements.update();
-    addCalls(calls, table, update, rows.updated(), mode);
+    addCalls(calls, table, tableStatements.update(), rows.updated(), mode);
     addCalls(calls, table, tableStatements.insert(), rows.inserted(), mode);
   }
 

@@ -24,10 +24,8 @@ import org.jspecify.annotations.Nullable;
  * fails: even a built-in immutable function, such as {@code age}, can depend on settings.
  *
  * @param update null if no column can be updated in place
- * @param changedUpdate as {@code update}, but it may skip the rows that already have their values
  */
-record RowStatements(
-    String delete, @Nullable String update, @Nullable String changedUpdate, String insert) {
+record RowStatements(String delete, @Nullable String update, String insert) {
   private static final String DIFFERENCE_CALL = "lazyrep_internal.raise_generated_difference()";
 
   static RowStatements create(Table table) {
@@ -40,14 +38,13 @@ record RowStatements(
   }
 
   private static RowStatements create(Table table, boolean isLegacy) {
-    String update = buildUpdate(table, isLegacy, false);
-    String changedUpdate = buildUpdate(table, isLegacy, true);
+    String update = buildUpdate(table, isLegacy);
+
     return new RowStatements(
         ImageArrays.prepareStatement(
             table,
             table.identity().isEmpty() ? buildDeleteByImage(table) : buildDelete(table, isLegacy)),
         update == null ? null : ImageArrays.prepareStatement(table, update),
-        changedUpdate == null ? null : ImageArrays.prepareStatement(table, changedUpdate),
         ImageArrays.prepareStatement(table, buildInsert(table, isLegacy)));
   }
 
@@ -78,7 +75,7 @@ record RowStatements(
             encodeOriginValues(table));
   }
 
-  private static @Nullable String buildUpdate(Table table, boolean isLegacy, boolean skipsEqualRows) {
+  private static @Nullable String buildUpdate(Table table, boolean isLegacy) {
     int[] fields =
         streamStoredFields(table)
             .filter(field -> Arrays.binarySearch(table.fixedFields(), field) < 0)
@@ -87,7 +84,7 @@ record RowStatements(
       return null;
     }
     if (table.supportsMerge() && !table.hasComputedColumns()) {
-      return buildMerge(table, fields, skipsEqualRows);
+      return buildMerge(table, fields);
     }
     int[] computedFields = listComputedFields(table);
     String update =
@@ -141,26 +138,17 @@ record RowStatements(
    * one, whose order is fixed. ANY on the first key column leaves the planner no reason to consider
    * a scan of the whole index, which a hash join or a merge join would need.
    */
-  private static String buildMerge(Table table, int[] updatedFields, boolean skipsEqualRows) {
-    // The operator compares the bytes of any type, and treats two NULLs as equal.
-    String condition =
-        skipsEqualRows
-            ? " AND ROW(%s)::record *<> ROW(%s)::record"
-                .formatted(
-                    joinFields(updatedFields, field -> "t." + quoteColumn(table, field)),
-                    joinFields(updatedFields, field -> "u.c" + field))
-            : "";
+  private static String buildMerge(Table table, int[] updatedFields) {
     int[] storedFields = streamStoredFields(table).toArray();
     return """
         MERGE INTO ONLY %s t USING %s ON %s
-        WHEN MATCHED%s THEN UPDATE SET %s
+        WHEN MATCHED THEN UPDATE SET %s
         WHEN NOT MATCHED AND %s IS NULL THEN INSERT (%s) OVERRIDING SYSTEM VALUE VALUES (%s)
         """
         .formatted(
             table.name().toSql(),
             buildSource(table),
             buildKeyCondition(table, table.identity(), "t", true),
-            condition,
             joinFields(updatedFields, field -> quoteColumn(table, field) + " = u.c" + field),
             buildMissingRowCall(table),
             joinFields(storedFields, field -> quoteColumn(table, field)),
