@@ -6,7 +6,7 @@ Found by a model that tested the operator's tools.
 
 **Cause.** The image held its replication slot until the copy ended.
 
-**Fix.** `WalReservation` releases the slot, which fails the copy, once the WAL exceeds the remaining free space or
+**Fix.** `ImageWal` releases the slot, which fails the copy, once the WAL exceeds the remaining free space or
 `postgres.max_backup_wal_mb`. A small fixed default would fail every backup of a large, busy database, and
 `max_slot_wal_keep_size` cannot follow the free space.
 

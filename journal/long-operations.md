@@ -28,5 +28,4 @@ after the log and under its own lock, because an append must not wait 25 minutes
 ## Resuming a base backup
 
 A certifier that restarts within the two minutes for which a replica keeps a detached image continues its copy. The leader does not wait for that, so with
-several certifiers another one can take a second backup meanwhile. A restart of the source still ends a backup or a rebuild: PostgreSQL ends a
-base backup with its session, and the blocks that were copied would need the WAL from before the restart. That was not built.
+several certifiers another one can take a second backup meanwhile. For a restart of the source, see [resumed copies](resumed-copies.md).

@@ -245,7 +245,12 @@ final class BackupJob {
             () ->
                 needsWitness
                     ? ImageVerifier.verifyImage(
-                        reactor, client, imageId, replicaIds, committedVersion)
+                        reactor,
+                        client,
+                        imageId,
+                        replicaIds,
+                        committedVersion,
+                        progress -> LOG.debug("backup {}: {}", imageId, progress))
                     : client.call(new ImageRequest.Capture(imageId, null)).thenRun(() -> {}))
         .thenApply(copied -> image.getManifest());
   }

@@ -53,6 +53,7 @@ public final class ReplicaVerifier {
   /** The replicas that get no more requests, each with the reason. */
   private final Map<String, String> excludedReplicas = new TreeMap<>();
 
+  private final long startNanos = System.nanoTime();
   private long deadline;
 
   private ReplicaVerifier(
@@ -132,11 +133,7 @@ public final class ReplicaVerifier {
         }
         excludedReplicas.putAll(result.failuresByReplica());
         progressListener.accept(
-            "%d tables and definitions are compared and %d remain; %d rows of large tables are equal"
-                .formatted(
-                    rounds.listComparedTables().size(),
-                    rounds.listPendingTables().size(),
-                    rounds.countRangeRows()));
+            rounds.describeProgress(Duration.ofNanos(System.nanoTime() - startNanos)));
         deadline = System.nanoTime() + timeout.toNanos();
         leadTime = Duration.ZERO;
       }

@@ -1,5 +1,6 @@
 package io.lazyrep.cli.transfer;
 
+import io.lazyrep.core.backup.TimeLeft;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,17 +45,8 @@ public final class ProgressReporter implements AutoCloseable {
               + total
               + " "
               + unit
-              + describeTimeLeft(count - startCount, total - count, elapsed);
+              + TimeLeft.describeTimeLeft(count - startCount, total - count, elapsed);
         });
-  }
-
-  /** Returns an empty text while there is no rate. */
-  static String describeTimeLeft(long doneCount, long remainingCount, Duration elapsed) {
-    if (doneCount <= 0 || remainingCount <= 0) {
-      return "";
-    }
-    long seconds = elapsed.multipliedBy(remainingCount).dividedBy(doneCount).toSeconds() + 1;
-    return ", about " + (seconds < 120 ? seconds + " s" : seconds / 60 + " min") + " left";
   }
 
   /** Reports the size of {@code directory} as the progress. */

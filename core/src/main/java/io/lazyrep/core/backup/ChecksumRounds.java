@@ -1,6 +1,7 @@
 package io.lazyrep.core.backup;
 
 import io.lazyrep.core.backup.ChecksumPlan.Cursor;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -38,6 +39,7 @@ public final class ChecksumRounds {
   private final long durationMs;
   private int minPendingCount = Integer.MAX_VALUE;
   private int roundsWithoutProgress;
+  private long largeRowCount;
 
   /** {@code durationMs} is as in {@link ChecksumPlan}. */
   public ChecksumRounds(long durationMs) {
@@ -64,6 +66,7 @@ public final class ChecksumRounds {
     Set<String> deferredTables = new HashSet<>();
     pendingTables.clear();
     for (TableChecksums result : resultsByReplica.values()) {
+      largeRowCount = Math.max(largeRowCount, result.largeRowCount());
       wholeTables.addAll(result.checksums().keySet());
       partialTables.addAll(result.keyRanges().keySet());
       partialTables.addAll(result.pageChecks().keySet());
@@ -138,9 +141,16 @@ public final class ChecksumRounds {
     return values;
   }
 
-  /** The number of equal rows in the key ranges so far. */
-  public long countRangeRows() {
-    return largeTables.values().stream().mapToLong(TableProgress::getRowCount).sum();
+  /** {@code elapsed} is the duration of the rounds so far. */
+  public String describeProgress(Duration elapsed) {
+    long stepCount =
+        largeTables.values().stream().mapToLong(TableProgress::estimateStepCount).sum();
+    return "%d tables and definitions are compared and %d remain; %d rows of large tables are equal%s"
+        .formatted(
+            checksumsByTable.size(),
+            pendingTables.size(),
+            largeTables.values().stream().mapToLong(TableProgress::getRowCount).sum(),
+            TimeLeft.describeTimeLeft(stepCount, 2 * largeRowCount - stepCount, elapsed));
   }
 
   /** False once all tables are compared, or if further rounds are unlikely to compare more. */

@@ -7,12 +7,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Starts or resumes the copy of an image. The engine's log is copied beside the base files and
  * during the capture, so the source retains only the log files that are in transit.
  */
 public final class ImageCopy {
+  private static final Logger LOG = LoggerFactory.getLogger(ImageCopy.class);
   private static final Duration LOG_POLL_INTERVAL = Duration.ofMillis(100);
 
   private final Scheduler scheduler;
@@ -57,6 +60,7 @@ public final class ImageCopy {
               copyLog(log);
               ImageDownload.copyBlocks(scheduler, disk, source, target, pace)
                   .thenCompose(copied -> source.call(new ImageRequest.EndBaseCopy(imageId)))
+                  .thenRun(() -> LOG.info("the files of image {} are copied", imageId))
                   .thenCompose(ended -> capture.get())
                   .thenAccept(captureEnd::complete)
                   .exceptionally(this::fail);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,8 @@ public final class ImageVerifier {
   private final List<String> witnessIds;
   private final Supplier<CompletableFuture<Long>> committedVersion;
   private final ChecksumRounds rounds = new ChecksumRounds(ChecksumRounds.ROUND_DURATION_MS);
+  private final Consumer<String> progressListener;
+  private final long startNanos;
   private int witnessCount = 1;
   private int failedRoundCount;
 
@@ -42,8 +45,11 @@ public final class ImageVerifier {
       Reactor reactor,
       Session source,
       List<String> replicaIds,
-      Supplier<CompletableFuture<Long>> committedVersion) {
+      Supplier<CompletableFuture<Long>> committedVersion,
+      Consumer<String> progressListener) {
     this.reactor = reactor;
+    this.progressListener = progressListener;
+    startNanos = reactor.getNanoTime();
     this.source = source;
     this.committedVersion = committedVersion;
     witnessIds = new ArrayList<>(replicaIds);
@@ -53,14 +59,18 @@ public final class ImageVerifier {
   /**
    * Takes the place of {@link ImageRequest.Capture}, and fails unless another replica confirms
    * every table. The first of {@code replicaIds} that are in service are the witnesses.
+   *
+   * @param progressListener gets a description of the progress after each round
    */
   public static CompletableFuture<Void> verifyImage(
       Reactor reactor,
       ImageClient source,
       String imageId,
       List<String> replicaIds,
-      Supplier<CompletableFuture<Long>> committedVersion) {
-    return new ImageVerifier(reactor, new Session(source, imageId), replicaIds, committedVersion)
+      Supplier<CompletableFuture<Long>> committedVersion,
+      Consumer<String> progressListener) {
+    return new ImageVerifier(
+            reactor, new Session(source, imageId), replicaIds, committedVersion, progressListener)
         .runRounds();
   }
 
@@ -70,6 +80,8 @@ public final class ImageVerifier {
             results -> {
               failedRoundCount = 0;
               rounds.addRound(results);
+              progressListener.accept(
+                  rounds.describeProgress(Duration.ofNanos(reactor.getNanoTime() - startNanos)));
               return rounds.needsRound() ? runRounds() : resolveDifferences();
             });
   }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param deferredTables those for which the plan's duration has left no time
  * @param keyRanges the consecutive ranges after the cursor of each large table that was read by key
  * @param pageChecks of the large tables whose key ranges are already compared
+ * @param largeRowCount an estimate of the rows in all tables that are read by key
  */
 public record TableChecksums(
     Map<String, String> checksums,
@@ -22,7 +23,8 @@ public record TableChecksums(
     List<String> unstableTables,
     List<String> deferredTables,
     Map<String, List<KeyRange>> keyRanges,
-    Map<String, PageCheck> pageChecks) {
+    Map<String, PageCheck> pageChecks,
+    long largeRowCount) {
   public static final String DEFINITION_SUFFIX = " (definition)";
 
   /** The rows up to and including {@code endKey}, which is null for the last range of a table. */
@@ -31,12 +33,12 @@ public record TableChecksums(
   /**
    * The result of a search for rows that the primary key's index lacks, before {@code nextPage}.
    */
-  public record PageCheck(long nextPage, boolean hasUnindexedRows) {
+  public record PageCheck(long nextPage, long pageCount, boolean hasUnindexedRows) {
     public static final long END = Long.MAX_VALUE;
   }
 
   public static TableChecksums ofExact(Map<String, String> checksums) {
-    return new TableChecksums(checksums, List.of(), List.of(), List.of(), Map.of(), Map.of());
+    return new TableChecksums(checksums, List.of(), List.of(), List.of(), Map.of(), Map.of(), 0);
   }
 
   /** Whether later versions have had no effect on the result. */

@@ -20,12 +20,20 @@ final class TableProgress {
   private Cursor cursor = Cursor.START;
   private long rowCount;
 
+  /** The share of the pages that all replicas have searched. */
+  private double searchedShare;
+
   Cursor getCursor() {
     return cursor;
   }
 
   long getRowCount() {
     return rowCount;
+  }
+
+  /** Each row counts once for its key range, and once for its page. */
+  long estimateStepCount() {
+    return rowCount + (long) (searchedShare * rowCount);
   }
 
   void requireWholeScan() {
@@ -63,6 +71,9 @@ final class TableProgress {
   @Nullable Map<String, String> addPageChecks(Map<String, PageCheck> checksByReplica) {
     long nextPage =
         checksByReplica.values().stream().mapToLong(PageCheck::nextPage).min().orElseThrow();
+    long pageCount =
+        checksByReplica.values().stream().mapToLong(PageCheck::pageCount).max().orElseThrow();
+    searchedShare = Math.min(1, (double) nextPage / Math.max(1, pageCount));
     if (nextPage == PageCheck.END
         || checksByReplica.values().stream().anyMatch(PageCheck::hasUnindexedRows)) {
       return describeEach(

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LargeUpload {
   /** The limit of the row events of one transaction. Engines refuse more with 54000. */
-  public static final long MAX_BYTES = 16L << 30;
+  public static final long MAX_BYTES = 48L << 30;
 
   private static final int PART_BYTES = 128 << 10;
   private static final int KEYS_PER_COMMAND = 4096;

@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lazyrep.core.backup.ChecksumPlan;
 import io.lazyrep.core.backup.ChecksumRounds;
 import io.lazyrep.core.backup.TableChecksums;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +42,27 @@ class KeyRangeChecksumTest {
     assertThat(lastKeys).hasSizeGreaterThan(3);
     assertThat(rounds.getChecksums("first")).containsEntry(TABLE, "60000 equal rows");
     assertThat(rounds.getChecksums("second")).isEqualTo(rounds.getChecksums("first"));
+  }
+
+  @Test
+  void timeLeftFallsWithEachRound() {
+    createTable(", PRIMARY KEY (id)");
+    changeSecondReplica("ANALYZE seats");
+    List<Integer> secondsLeft = new ArrayList<>();
+    ChecksumRounds rounds = new ChecksumRounds(1);
+    compareTable(
+        rounds,
+        round -> {
+          Matcher estimate =
+              Pattern.compile("about (\\d+) s left")
+                  .matcher(rounds.describeProgress(Duration.ofSeconds(15)));
+          if (estimate.find()) {
+            secondsLeft.add(Integer.parseInt(estimate.group(1)));
+          }
+        });
+
+    assertThat(secondsLeft).isSortedAccordingTo(Comparator.reverseOrder());
+    assertThat(secondsLeft).anyMatch(seconds -> seconds > 15).anyMatch(seconds -> seconds < 5);
   }
 
   @ParameterizedTest

@@ -9,6 +9,7 @@ import io.lazyrep.core.backup.ImageRequest;
 import io.lazyrep.core.backup.ImageResponse.Offer;
 import io.lazyrep.core.backup.ImageTransferException;
 import io.lazyrep.core.backup.ImageVerifier;
+import io.lazyrep.core.backup.TimeLeft;
 import io.lazyrep.core.certification.message.SkippedVersions;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.NodeConfig;
@@ -338,8 +339,19 @@ public final class Rebuilder {
 
     private CompletableFuture<Copy> copyImage(ImageDirectory image) {
       String sourceId = source.getNodeId();
+      long startNanos = reactor.getNanoTime();
+      long firstBlock = image.getDurableBlocks();
       setDetail(
-          cause, () -> "copied " + ImageDownload.describeProgress(image) + " from " + sourceId);
+          cause,
+          () ->
+              "copied %s from %s%s"
+                  .formatted(
+                      ImageDownload.describeProgress(image),
+                      sourceId,
+                      TimeLeft.describeTimeLeft(
+                          image.getDurableBlocks() - firstBlock,
+                          image.getBlockCount() - image.getDurableBlocks(),
+                          Duration.ofNanos(reactor.getNanoTime() - startNanos))));
       return new ImageCopy(reactor, disk, source, image, ImageDownload.Pace.UNLIMITED)
           .copyImage(
               () ->
@@ -368,7 +380,12 @@ public final class Rebuilder {
         return source.call(new ImageRequest.Capture(imageId, null)).thenRun(() -> {});
       }
       return ImageVerifier.verifyImage(
-              reactor, source, imageId, listNodeIds(Role.REPLICA), listener::fetchCommittedVersion)
+              reactor,
+              source,
+              imageId,
+              listNodeIds(Role.REPLICA),
+              listener::fetchCommittedVersion,
+              progress -> setDetail(cause, () -> "comparing its source: " + progress))
           .exceptionallyCompose(
               failure ->
                   source

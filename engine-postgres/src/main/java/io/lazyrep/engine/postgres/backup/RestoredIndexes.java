@@ -103,7 +103,9 @@ public final class RestoredIndexes {
    */
   static CompletableFuture<Void> runWorker(BackendConnection connection, Set<List<String>> tables) {
     return connection
-        .executeScript("SET search_path = public, pg_temp; SET maintenance_work_mem = '256MB'")
+        .executeScript(
+            "SET search_path = public, pg_temp; SET maintenance_work_mem = '256MB';"
+                + " SET max_parallel_maintenance_workers = 7")
         .thenCompose(
             set ->
                 Futures.forEachInOrder(

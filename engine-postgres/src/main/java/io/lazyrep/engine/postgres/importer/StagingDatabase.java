@@ -77,7 +77,8 @@ public final class StagingDatabase {
                 cluster.database(),
                 "PGOPTIONS",
                 "-c default_transaction_read_only=off -c default_transaction_isolation=read\\ committed -c role=none"
-                    + " -c statement_timeout=0 -c lock_timeout=0 -c idle_session_timeout=0 -c maintenance_work_mem=256MB"));
+                    + " -c statement_timeout=0 -c lock_timeout=0 -c idle_session_timeout=0 -c maintenance_work_mem=256MB"
+                    + " -c max_parallel_maintenance_workers=7"));
   }
 
   /** The owner may have been renamed since it was created with the configured name. */

@@ -83,6 +83,7 @@ public final class ChecksumSnapshot implements EngineSnapshot {
         tables.stream()
             .collect(
                 Collectors.groupingBy(table -> table.name().toString(), Collectors.counting()));
+    CompletableFuture<Long> largeRowCount = reader.estimateLargeRows();
     // All replicas read in the same order, so that each round has a part that they all finish.
     return DefinitionChecksums.listDefinitions(connections.getFirst())
         .thenCompose(
@@ -112,7 +113,8 @@ public final class ChecksumSnapshot implements EngineSnapshot {
                     Stream.concat(listUnstableNames().stream(), lateDefinitions.stream()).toList(),
                     deferredNames,
                     reader.keyRanges,
-                    reader.pageChecks));
+                    reader.pageChecks,
+                    largeRowCount.join()));
   }
 
   @Override

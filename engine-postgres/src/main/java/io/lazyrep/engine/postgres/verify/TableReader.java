@@ -22,6 +22,13 @@ final class TableReader {
   /** How long after the plan's duration a range may still finish. */
   private static final long GRACE_MS = 1000;
 
+  private static final String ESTIMATE_LARGE_ROWS =
+      """
+      SELECT coalesce(sum(greatest(reltuples::int8, '0')), '0')::int8
+      FROM pg_class c JOIN pg_index ON indrelid = c.oid
+      WHERE indisprimary AND relkind = 'r' AND relnamespace <> 'pg_catalog'::regnamespace::oid
+        AND relpages * int8in(textout(current_setting('block_size'))) > $1::int8""";
+
   final Map<String, List<KeyRange>> keyRanges = new TreeMap<>();
   final Map<String, PageCheck> pageChecks = new TreeMap<>();
 
@@ -39,6 +46,14 @@ final class TableReader {
     // A limited duration stands for a cluster that serves clients.
     int coreCount = Runtime.getRuntime().availableProcessors();
     workerCount = Math.max(2, Math.min(MAX_WORKERS, coreCount) / (hasDeadline() ? 2 : 1));
+  }
+
+  /** Returns the planner's estimate of the rows in the large tables that have a primary key. */
+  CompletableFuture<Long> estimateLargeRows() {
+    return connections
+        .getFirst()
+        .query(ESTIMATE_LARGE_ROWS, LARGE_TABLE_BYTES)
+        .thenApply(result -> result.getOnlyRow().getLong(0));
   }
 
   /** Whether the plan's duration has passed. */
@@ -100,6 +115,7 @@ final class TableReader {
                     key.table().name().toString(),
                     new PageCheck(
                         scan.getNextPage() < pageCount ? scan.getNextPage() : PageCheck.END,
+                        pageCount,
                         search.hasUnindexedRows())));
   }
 

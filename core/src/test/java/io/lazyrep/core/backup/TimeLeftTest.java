@@ -1,4 +1,4 @@
-package io.lazyrep.cli.transfer;
+package io.lazyrep.core.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,7 +6,7 @@ import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ProgressReporterTest {
+class TimeLeftTest {
   @ParameterizedTest
   @CsvSource({
     "100, 295, ', about 30 s left'",
@@ -15,7 +15,7 @@ class ProgressReporterTest {
     "100, 0, ''"
   })
   void estimatesTheTimeLeftAfterTenSeconds(long doneCount, long remainingCount, String expected) {
-    assertThat(ProgressReporter.describeTimeLeft(doneCount, remainingCount, Duration.ofSeconds(10)))
+    assertThat(TimeLeft.describeTimeLeft(doneCount, remainingCount, Duration.ofSeconds(10)))
         .isEqualTo(expected);
   }
 }
