@@ -163,10 +163,21 @@ END $$;
 
 -- FOR ALL TABLES ---------------------------------------------------------------------------------
 
+-- Such a publication includes the agent's own tables, which then need a replica identity.
+CREATE OR REPLACE FUNCTION lazyrep_internal.identify_agent_rows() RETURNS void LANGUAGE sql AS $$
+    UPDATE pg_class SET relreplident = 'f'
+    WHERE relnamespace = 'lazyrep_internal'::regnamespace AND relkind = 'r' AND relreplident <> 'f'
+        AND EXISTS (SELECT FROM pg_publication WHERE puballtables)
+$$;
+
+-- An upgrade can have added tables, so this script must follow those that create them.
+SELECT lazyrep_internal.identify_agent_rows();
+
 CREATE OR REPLACE FUNCTION lazyrep_internal.store_all_tables(publication_name name) RETURNS void
 LANGUAGE plpgsql SET session_replication_role = replica AS $$
 BEGIN
     UPDATE pg_publication SET puballtables = true WHERE pubname = publication_name;
+    PERFORM lazyrep_internal.identify_agent_rows();
     -- The command invalidates what every backend has cached about the tables.
     EXECUTE (SELECT format('ALTER PUBLICATION %I SET (publish_via_partition_root = %s)', pubname, pubviaroot::text)
         FROM pg_publication WHERE pubname = publication_name);
@@ -191,10 +202,6 @@ END $$;
 
 REVOKE ALL ON FUNCTION lazyrep_internal.publish_all_tables, lazyrep_internal.store_all_tables FROM PUBLIC;
 GRANT EXECUTE ON FUNCTION lazyrep_internal.publish_all_tables TO pg_database_owner;
-
--- Such a publication includes the agent's own tables. This script must follow those that create them.
-UPDATE pg_class SET relreplident = 'f'
-WHERE relnamespace = 'lazyrep_internal'::regnamespace AND relkind = 'r' AND relreplident <> 'f';
 
 -- The function and the view that list the published tables omit the agent's.
 DO $$
