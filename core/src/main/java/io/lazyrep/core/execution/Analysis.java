@@ -47,8 +47,9 @@ public record Analysis(
    *     either inserts them all or fails
    * @param keys one for each constraint, with the columns of the written table that supply its
    *     values. A key without columns stands for its whole table.
+   * @param uniqueKeyCount how many of {@code keys}, which come first, are no foreign keys
    */
-  public record ConstraintChecks(boolean isInsertion, List<ScopeKey> keys) {}
+  public record ConstraintChecks(boolean isInsertion, List<ScopeKey> keys, int uniqueKeyCount) {}
 
   public static final Analysis UNKNOWN = new Analysis(null, false);
 

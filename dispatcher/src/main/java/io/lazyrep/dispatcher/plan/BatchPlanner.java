@@ -84,8 +84,7 @@ final class BatchPlanner {
         isMultiSnapshot,
         !heldTables.isAll()
             && (!heldTables.containsAll(dependencies)
-                || plan.isOpaque()
-                || drawsFromSequence(batch)));
+                || plan.isOpaque()));
   }
 
   private static BatchPlan planStatement(
@@ -168,15 +167,5 @@ final class BatchPlanner {
         true,
         false,
         false);
-  }
-
-  /** A sequence is not leased, so another replica can have set it. */
-  private static boolean drawsFromSequence(BatchFacts batch) {
-    return batch.statements().stream()
-        .anyMatch(
-            facts ->
-                facts.analysis().tables() != null
-                    && !facts.analysis().isDiscardable()
-                    && !facts.statement().touchesNoTable());
   }
 }

@@ -87,6 +87,11 @@ final class GateDependencies {
     List<RowSet> rowSets =
         RowSet.listDependencies(
             analysis, hasValues ? statement.scopeFilter() : null, batch.getArguments());
+    Analysis.ConstraintChecks checks = analysis.checks();
+    if (checks != null && checks.isInsertion()) {
+      // A unique or exclusion check finds the rows of a pending commit, and waits for it natively.
+      rowSets = rowSets.subList(checks.uniqueKeyCount(), rowSets.size());
+    }
     List<String> tables = new ArrayList<>(0);
     List<RowDependencies.Scope> scopes = new ArrayList<>(rowSets.size());
     for (RowSet rows : rowSets) {

@@ -27,7 +27,8 @@ class BatchPlannerTest {
     assertThat(
             planReadCommitted("INSERT INTO seats DEFAULT VALUES", WRITE_WITH_SEQUENCE, write, false)
                 .needsBarrier())
-        .isTrue();
+        .as("setval waits for the caches of all replicas")
+        .isFalse();
   }
 
   @Test

@@ -38,13 +38,14 @@ final class ConstraintDependencies {
         // It would conflict with an earlier TRUNCATE that its snapshot lacks, and skip a value.
         keys.add(createTableKey(table.rootName()));
       }
+      int uniqueKeyCount = keys.size();
       table.keys().referenceKeys().forEach(key -> keys.add(findParentKey(table, key, catalog)));
-      return new Analysis.ConstraintChecks(true, keys);
+      return new Analysis.ConstraintChecks(true, keys, uniqueKeyCount);
     }
     table.keys().referenceKeys().stream()
         .filter(key -> isAssigned(table, key, dml))
         .forEach(key -> keys.add(createTableKey(key.rootName())));
-    return isRowLocal ? new Analysis.ConstraintChecks(false, keys) : null;
+    return isRowLocal ? new Analysis.ConstraintChecks(false, keys, 0) : null;
   }
 
   /** Whether the keys of {@code table} are plain columns, and it is no part of a tree. */
