@@ -26,6 +26,7 @@ final class HomeEpoch {
   private final TableGrants grants;
   private final RequestGate gate = new RequestGate();
   private final Set<LeasedTransaction> transactions = new LinkedHashSet<>();
+  private long eventCount;
   private boolean isOpen = true;
 
   HomeEpoch(HomeServices services, CommandResult.LeaseState initial) {
@@ -55,6 +56,11 @@ final class HomeEpoch {
     return isOpen;
   }
 
+  /** Numbers the events whose order decides whether a verification is recent enough. */
+  long nextEventNumber() {
+    return ++eventCount;
+  }
+
   void addTransaction(LeasedTransaction transaction) {
     transactions.add(transaction);
   }
@@ -77,7 +83,7 @@ final class HomeEpoch {
     if (!InjectedFault.SKIP_LOCK_CONFIRMATION.isEnabled()) {
       for (LeasedTransaction earlier : List.copyOf(transactions)) {
         if (earlier != finisher && earlier.mayHaveBlocked(finisher)) {
-          verifications.add(earlier.verifyLocks());
+          verifications.add(earlier.verifyLocksAfter(finisher));
         }
       }
     }

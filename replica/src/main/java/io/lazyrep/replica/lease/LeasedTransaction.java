@@ -79,6 +79,18 @@ public final class LeasedTransaction implements HomeContext {
   private Cancellable multiSnapshotEntry = () -> {};
   private Cancellable idleTimer = () -> {};
   private @Nullable Writeset finishedWriteset;
+
+  /** The latest check of its locks, and the event that has started it. */
+  private CompletableFuture<Void> verification = CompletableFuture.completedFuture(null);
+
+  private long verificationNumber;
+
+  /** The event of the end of its last request that can have taken a lock. */
+  private long lastLockNumber;
+
+  /** Whether the engine is being called with a request. One that ends inside has run no query. */
+  private boolean isStartingRequest;
+
   private boolean isVerified;
   private boolean wasMultiSnapshot;
   private boolean hasBusyTable;
@@ -125,7 +137,9 @@ public final class LeasedTransaction implements HomeContext {
             endRequest();
             listener.onRefused(LeaseRefused.Reason.OUTDATED_ANALYSIS);
           } else {
+            isStartingRequest = true;
             task.run();
+            isStartingRequest = false;
           }
         });
   }
@@ -215,6 +229,9 @@ public final class LeasedTransaction implements HomeContext {
 
   /** Follows the end of a request's last statement. */
   public void endRequest() {
+    if (epoch != null && !isStartingRequest) {
+      lastLockNumber = epoch.nextEventNumber();
+    }
     footprint = TableSet.NONE;
     multiSnapshotEntry.cancel();
     if (hasBusyTable && state == State.OPEN) {
@@ -270,13 +287,20 @@ public final class LeasedTransaction implements HomeContext {
                 Objects.requireNonNull(finisher.finishedWriteset)));
   }
 
-  /** Returns a future that completes once it has its locks, or has dealt with their loss. */
-  CompletableFuture<Void> verifyLocks() {
-    return watchLocks(getTransaction().confirmLocks());
+  /**
+   * Returns a future that completes once it has held its locks after {@code finisher} took the last
+   * of its own, or has dealt with their loss.
+   */
+  CompletableFuture<Void> verifyLocksAfter(LeasedTransaction finisher) {
+    return verificationNumber > finisher.lastLockNumber
+        ? verification
+        : watchLocks(getTransaction().confirmLocks());
   }
 
   private CompletableFuture<Void> watchLocks(CompletableFuture<Void> confirmation) {
     CompletableFuture<Void> verified = new CompletableFuture<>();
+    verification = verified;
+    verificationNumber = getCurrentEpoch().nextEventNumber();
     registrations.add(() -> verified.complete(null));
     Futures.continueOn(
         services.scheduler(),
