@@ -82,9 +82,7 @@ final class BatchPlanner {
         plan.needsHome() || !(batch.finish() || transaction.isReadOnly()),
         plan.isOpaque(),
         isMultiSnapshot,
-        !heldTables.isAll()
-            && (!heldTables.containsAll(dependencies)
-                || plan.isOpaque()));
+        !heldTables.isAll() && (!heldTables.containsAll(dependencies) || plan.isOpaque()));
   }
 
   private static BatchPlan planStatement(

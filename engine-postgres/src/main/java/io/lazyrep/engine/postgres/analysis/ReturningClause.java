@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +21,15 @@ import org.jspecify.annotations.Nullable;
  * @param text in UTF-8, one char for each byte
  * @param extendsResult whether it adds a last column to the client's own result. That column is
  *     hexadecimal text, which is the same in both result formats.
+ * @param identityInsertion present if the statement can take a planned identity value
  */
 public record ReturningClause(
-    long tableOid, Effect effect, String text, boolean extendsResult, @Nullable SequenceDraw draw) {
+    long tableOid,
+    Effect effect,
+    String text,
+    boolean extendsResult,
+    @Nullable SequenceDraw draw,
+    @Nullable IdentityInsertion identityInsertion) {
   /** What the statement does to each row that it returns. */
   public enum Effect {
     INSERT,
@@ -40,7 +47,8 @@ public record ReturningClause(
    *
    * @param table the result of {@code lazyrep_internal.find_returning_table} for {@code statement}
    */
-  static @Nullable ReturningClause create(SimpleDml statement, Table table, QueryTree tree) {
+  static @Nullable ReturningClause create(
+      SimpleDml statement, Table table, QueryTree tree, @Nullable IdentityInsertion identity) {
     if (!canReturnImages(table)
         || (statement.command() == SimpleDml.Command.UPDATE
             && !listNonKeyColumns(table).containsAll(statement.assignedColumns()))) {
@@ -54,7 +62,8 @@ public record ReturningClause(
           case UPDATE -> Effect.UPDATE;
           case DELETE -> Effect.DELETE;
         };
-    return new ReturningClause(table.oid(), effect, text, statement.hasResult(), tree.draw);
+    return new ReturningClause(
+        table.oid(), effect, text, statement.hasResult(), tree.draw, identity);
   }
 
   /** Like {@link #create}, for a {@link LockingSelect}. */
@@ -63,7 +72,7 @@ public record ReturningClause(
     // ORDER BY prefers an output column to a column of the table with the same name.
     String text = formatLastColumn(formatImage(alias, table)) + " AS \"lazyrep:image\" ";
     return canReturnImages(table)
-        ? new ReturningClause(table.oid(), effect, text, true, null)
+        ? new ReturningClause(table.oid(), effect, text, true, null, null)
         : null;
   }
 
@@ -78,6 +87,13 @@ public record ReturningClause(
 
   private static String formatLastColumn(String image) {
     return ", pg_catalog.encode(" + image + ", 'hex')";
+  }
+
+  /** Returns the clause that also makes the rewrite of {@link #identityInsertion}. */
+  public ReturningClause withPlannedIdentity() {
+    long sequenceOid = Objects.requireNonNull(identityInsertion).sequenceOid();
+    SequenceDraw planned = new SequenceDraw(SequenceDraw.Kind.PLANNED_IDENTITY, sequenceOid);
+    return new ReturningClause(tableOid, effect, text, extendsResult, planned, identityInsertion);
   }
 
   /** Whether the statement locks the rows and does not write them. */
@@ -117,6 +133,9 @@ public record ReturningClause(
     for (Token token : tokens) {
       end = token.isSymbol(";") ? end : token.end();
     }
-    return statementText.substring(0, end) + text;
+    String extended = statementText.substring(0, end) + text;
+    return draw != null && draw.kind() == SequenceDraw.Kind.PLANNED_IDENTITY
+        ? Objects.requireNonNull(identityInsertion).rewriteText(extended)
+        : extended;
   }
 }

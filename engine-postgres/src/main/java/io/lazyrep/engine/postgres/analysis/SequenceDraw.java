@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The draws from sequences in a statement that runs no code of a client.
  *
- * @param sequenceOid the argument of {@link Kind#NEXTVAL}, and otherwise 0
+ * @param sequenceOid 0 for {@link Kind#IDENTITIES}
  */
 public record SequenceDraw(Kind kind, long sequenceOid) {
   public enum Kind {
@@ -17,6 +17,8 @@ public record SequenceDraw(Kind kind, long sequenceOid) {
     NEXTVAL,
     /** An {@code INSERT} of one row, whose only draw is the default of an identity column. */
     IDENTITY,
+    /** Such an {@code INSERT} after the rewrite of {@link IdentityInsertion}. */
+    PLANNED_IDENTITY,
     /** Any other statement with such a default. */
     IDENTITIES
   }
@@ -33,6 +35,8 @@ public record SequenceDraw(Kind kind, long sequenceOid) {
               + NEXTVAL_OID
               + "\\s[^{}]*\\{CONST\\s[^{}\\[]*\\["
               + "\\s+(-?\\d+)".repeat(Integer.BYTES));
+  private static final Pattern IDENTITY_DEFAULT =
+      Pattern.compile("\\{NEXTVALUEEXPR\\s+:seqid\\s+(\\d+)");
   private static final Pattern ROW_SOURCE = Pattern.compile(":hasTargetSRFs\\s+true|:subquery\\s");
   private static final Pattern VALUES_LIST = Pattern.compile(":values_lists\\s");
   private static final Pattern INSERT_COMMAND = Pattern.compile(":commandType\\s+3\\s");
@@ -44,9 +48,10 @@ public record SequenceDraw(Kind kind, long sequenceOid) {
             && INSERT_COMMAND.matcher(treeText).find()
             && !ROW_SOURCE.matcher(treeText).find();
     if (treeText.contains("{NEXTVALUEEXPR")) {
-      return new SequenceDraw(
-          drawsForRow && !VALUES_LIST.matcher(treeText).find() ? Kind.IDENTITY : Kind.IDENTITIES,
-          0);
+      Matcher identity = IDENTITY_DEFAULT.matcher(treeText);
+      return drawsForRow && !VALUES_LIST.matcher(treeText).find() && identity.find()
+          ? new SequenceDraw(Kind.IDENTITY, Long.parseLong(identity.group(1)))
+          : new SequenceDraw(Kind.IDENTITIES, 0);
     }
     Matcher call = NEXTVAL_CALL.matcher(treeText);
     // The backend compares the OID with its argument, which may differ within one shape.

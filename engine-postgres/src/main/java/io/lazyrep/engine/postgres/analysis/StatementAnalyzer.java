@@ -8,6 +8,8 @@ import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
+import io.lazyrep.engine.postgres.connection.QueryResult;
+import io.lazyrep.engine.postgres.connection.Row;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.StatementShape;
@@ -41,6 +43,10 @@ public final class StatementAnalyzer {
 
   private static final String FIND_RETURNING_TABLE =
       "SELECT lazyrep_internal.find_returning_table($1::pg_catalog.text, $2::pg_catalog.bool)";
+
+  private static final String LIST_IDENTITIES =
+      "SELECT * FROM lazyrep_internal.list_insertable_identities("
+          + "lazyrep_internal.find_returning_table($1::pg_catalog.text, false))";
 
   private static final int MAX_CACHED_CHARS = 8 << 20;
   private static final int ENTRY_OVERHEAD_CHARS = 256;
@@ -203,11 +209,40 @@ public final class StatementAnalyzer {
             : select != null
                 ? enqueueTableLookup(connection, select.tableName(), false)
                 : CompletableFuture.completedFuture(null);
+    CompletableFuture<List<Row>> identities =
+        dml != null && dml.command() == SimpleDml.Command.INSERT
+            ? connection
+                .enqueue(LIST_IDENTITIES, dml.tableName().getBytes(StandardCharsets.ISO_8859_1))
+                .thenApply(QueryResult::rows)
+            : CompletableFuture.completedFuture(List.of());
     return QueryTreeReader.readTree(connection, profile.statement())
         .thenApply(
             tree ->
                 classifyTree(
-                    profile, tree, facts, dml, createClause(tree, dml, select, table.join())));
+                    profile,
+                    tree,
+                    facts,
+                    dml,
+                    createClause(
+                        tree,
+                        dml,
+                        select,
+                        table.join(),
+                        findIdentityInsertion(profile, tree, identities.join()))));
+  }
+
+  private static @Nullable IdentityInsertion findIdentityInsertion(
+      StatementProfile profile, QueryTree tree, List<Row> identities) {
+    SequenceDraw draw = tree.draw;
+    for (Row identity : identities) {
+      if (draw != null
+          && draw.kind() == SequenceDraw.Kind.IDENTITY
+          && draw.sequenceOid() == identity.getLong(0)) {
+        String column = new String(identity.getBytes(1), StandardCharsets.ISO_8859_1);
+        return IdentityInsertion.create(profile.statement().text(), draw.sequenceOid(), column);
+      }
+    }
+    return null;
   }
 
   private CompletableFuture<@Nullable Table> enqueueTableLookup(
@@ -222,14 +257,15 @@ public final class StatementAnalyzer {
       QueryTree tree,
       @Nullable SimpleDml dml,
       @Nullable LockingSelect select,
-      @Nullable Table table) {
+      @Nullable Table table,
+      @Nullable IdentityInsertion identity) {
     if (table == null || !tree.relations.contains(table.oid())) {
       return null;
     } else if (select != null) {
       return select.createClause(tree, table);
     }
     return dml != null && tree.writingQueryCount == 1
-        ? ReturningClause.create(dml, table, tree)
+        ? ReturningClause.create(dml, table, tree, identity)
         : null;
   }
 

@@ -12,6 +12,7 @@ import io.lazyrep.engine.postgres.pool.BackendSessions;
 import io.lazyrep.replica.activity.SessionDirectory;
 import io.lazyrep.replica.engine.EngineContext;
 import io.lazyrep.replica.sequence.SequenceAllocator;
+import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -42,6 +43,7 @@ public final class AgentCalls {
   private final ClusterConfig cluster;
   private final Path socketDirectory;
   private final SequenceAllocator sequences;
+  private final Counter plannedDraws;
   private @Nullable SequenceRefresher refresher;
   private volatile @Nullable String writeFailure;
 
@@ -53,6 +55,7 @@ public final class AgentCalls {
     cluster = context.cluster();
     this.socketDirectory = socketDirectory;
     sequences = context.createSequenceAllocator();
+    plannedDraws = context.metrics().counter("lazyrep.postgres.planned_draws");
   }
 
   /** Must follow the start. {@code connection} is a superuser's. */
@@ -104,6 +107,10 @@ public final class AgentCalls {
 
   BackendSessions getBackendSessions() {
     return backendSessions;
+  }
+
+  void recordPlannedDraw() {
+    plannedDraws.increment();
   }
 
   SequenceAllocator getSequences() {

@@ -151,6 +151,7 @@ public final class TransactionCalls {
         }
       }
       case "planned" -> {
+        shared.recordPlannedDraw();
         if (!sequences.confirmPlan(fields[1])) {
           listener.onCallFailure(INVALID_LEASE);
         }

@@ -4,6 +4,8 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.pgwire.WireFormat;
 import io.netty.buffer.Unpooled;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 
 /** An ErrorResponse of the server, or the loss of a connection. */
@@ -49,6 +51,14 @@ public final class PostgresException extends RuntimeException {
   /** Returns the field with the protocol's {@code code}, such as 'M', or an empty string. */
   public String getField(char code) {
     return WireFormat.decodeUtf8(fields.fields().getOrDefault(code, ""));
+  }
+
+  /** Returns this error for a statement that has {@code count} fewer characters before it. */
+  public PostgresException shiftPosition(int count) {
+    Map<Character, String> shifted = new LinkedHashMap<>(fields.fields());
+    shifted.computeIfPresent(
+        'P', (code, position) -> Integer.toString(Math.max(1, Integer.parseInt(position) - count)));
+    return new PostgresException(new ErrorFields(shifted));
   }
 
   public SqlError toSqlError() {

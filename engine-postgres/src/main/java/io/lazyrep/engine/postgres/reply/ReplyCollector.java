@@ -52,6 +52,8 @@ public final class ReplyCollector {
   private @Nullable PostgresException error;
   private int errorIndex;
   private boolean awaitsCopyStart;
+  private int shiftedIndex = -1;
+  private int positionShift;
 
   public ReplyCollector(Listener listener) {
     this.listener = listener;
@@ -94,6 +96,12 @@ public final class ReplyCollector {
     return awaitsCopyStart;
   }
 
+  /** In this run, the engine has added {@code count} characters to one operation's statement. */
+  public void shiftErrorPosition(int operationIndex, int count) {
+    shiftedIndex = operationIndex;
+    positionShift = count;
+  }
+
   public void addNotice(ByteBuf message) {
     append(message);
   }
@@ -110,6 +118,7 @@ public final class ReplyCollector {
   public byte[] takeOutput() {
     appendLocalReplies(error == null ? Integer.MAX_VALUE : errorIndex);
     localReplies.clear();
+    shiftedIndex = -1;
     return takeBuffer();
   }
 
@@ -198,7 +207,7 @@ public final class ReplyCollector {
       if (error != null) {
         return;
       }
-      error = cause;
+      error = operationIndex == shiftedIndex ? cause.shiftPosition(positionShift) : cause;
       errorIndex = operationIndex;
       listener.onError();
       if (lastCompletionIndex == operationIndex) {

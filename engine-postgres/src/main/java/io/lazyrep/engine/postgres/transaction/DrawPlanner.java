@@ -1,17 +1,23 @@
 package io.lazyrep.engine.postgres.transaction;
 
+import io.lazyrep.core.execution.Operation;
+import io.lazyrep.engine.postgres.analysis.IdentityInsertion;
+import io.lazyrep.engine.postgres.analysis.ReturningClause;
 import io.lazyrep.engine.postgres.analysis.SequenceDraw;
 import io.lazyrep.engine.postgres.calls.TransactionCalls;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
+import io.lazyrep.engine.postgres.reply.ReplyCollector;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the backend before a statement whether it draws identity values, so that it leases no more
- * than it needs. For {@code nextval} it passes the value if possible, which saves the wait for the
- * agent's reply. See {@code journal/interactive-transaction-cost.md}.
+ * than it needs. For {@code nextval} and an {@link IdentityInsertion} it passes the value if
+ * possible, which saves the wait for the agent's reply. See {@code
+ * journal/interactive-transaction-cost.md}.
  */
 final class DrawPlanner {
   private static final String STORE_PLAN =
@@ -27,6 +33,9 @@ final class DrawPlanner {
   private boolean hasRunExecuted;
   private boolean hasPlan;
 
+  /** The value for the statement that {@link #planIdentity} has last rewritten. */
+  private @Nullable String identityPlan;
+
   DrawPlanner(TransactionServices services, BackendConnection connection) {
     this.services = services;
     this.connection = connection;
@@ -41,12 +50,47 @@ final class DrawPlanner {
     hasRunExecuted = false;
   }
 
+  /**
+   * Precedes the Parse for the operation at {@code index}. Returns the clause to use, which is
+   * another one only if that operation or its successor executes it with a planned value.
+   */
+  ReturningClause planIdentity(
+      ReturningClause clause, List<Operation> operations, int index, ReplyCollector replies) {
+    IdentityInsertion insertion = clause.identityInsertion();
+    if (insertion == null || !isExecutedAtOnce(clause, operations, index)) {
+      return clause;
+    }
+    identityPlan = planValue(insertion.sequenceOid());
+    if (identityPlan == null) {
+      return clause;
+    }
+    replies.shiftErrorPosition(index, insertion.countAddedCharacters());
+    return clause.withPlannedIdentity();
+  }
+
+  /** A row limit would resume the capture triggers, and a plan ends with its run. */
+  private static boolean isExecutedAtOnce(
+      ReturningClause clause, List<Operation> operations, int index) {
+    if (!(operations.get(index) instanceof Operation.Bind)) {
+      return operations.get(index) instanceof Operation.Query;
+    }
+    for (Operation next : operations.subList(index + 1, operations.size())) {
+      if (!(next instanceof Operation.DescribePortal || next instanceof Operation.Echo)) {
+        return next instanceof Operation.Execute execute
+            && execute.portal().isEmpty()
+            && (execute.maxRows() <= 0 || !clause.extendsResult());
+      }
+    }
+    return false;
+  }
+
   /** Must directly precede the Execute of a statement whose capture triggers are suspended. */
   void writePlan(SequenceDraw draw, ReplyHandler errorHandler) {
     String plan =
         switch (draw.kind()) {
           case NEXTVAL -> planValue(draw.sequenceOid());
           case IDENTITY -> "identity";
+          case PLANNED_IDENTITY -> identityPlan;
           case IDENTITIES -> "identities";
         };
     if (plan != null) {

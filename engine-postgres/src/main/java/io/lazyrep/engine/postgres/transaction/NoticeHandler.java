@@ -14,7 +14,6 @@ import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.pgwire.WireFormat;
 import io.netty.buffer.ByteBuf;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +102,7 @@ final class NoticeHandler implements TransactionCalls.Listener {
 
   private TransactionCalls getCalls() {
     if (calls == null) {
-      TransactionCapture capture = Objects.requireNonNull(effects.getCapture());
+      TransactionCapture capture = effects.getOrCreateCapture();
       calls =
           new TransactionCalls(
               agentCalls,

@@ -263,7 +263,7 @@ public final class OperationWriter {
     StatementProfile profile = entry.profile;
     StatementFacts facts = findFacts(profile);
     RowCaptureMode captureMode = effects.getCaptureMode();
-    ReturningClause clause =
+    ReturningClause captureClause =
         captureMode == null
             ? null
             : captureMode.beforeStatement(
@@ -271,6 +271,10 @@ public final class OperationWriter {
                 facts,
                 operation instanceof Operation.Bind bind && !bind.portal().isEmpty(),
                 createHiddenHandler(index));
+    ReturningClause clause =
+        captureClause == null
+            ? null
+            : effects.getDrawPlanner().planIdentity(captureClause, operations, index, replies);
     effects.beforeParse(profile, facts, context.getParsingKey());
     boolean isShared = effects.canSharePlan(facts) && !isRuleQuery(operation, profile, facts);
     String name =

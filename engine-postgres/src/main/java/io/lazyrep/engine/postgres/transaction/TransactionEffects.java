@@ -77,10 +77,7 @@ final class TransactionEffects {
       String executedText,
       StatementFacts facts,
       @Nullable ReturningClause clause) {
-    if (capture == null) {
-      capture = services.getDatabase().createCapture(backend.connection);
-      capture.getCallEffects().setProcessId(start.session().getProcessId());
-    }
+    TransactionCapture statementCapture = getOrCreateCapture();
     reachableCode.endAlignment(profile);
     // At READ COMMITTED, a row that fails its recheck stays locked and is not returned.
     boolean mayLockUnreportedRows =
@@ -92,7 +89,7 @@ final class TransactionEffects {
     if (facts.isOpaque() && mayReleaseLocks(profile)) {
       onSubtransactionRollback();
     }
-    capture.onStatement(
+    statementCapture.onStatement(
         executedText, !facts.isOpaque(), mayHaveReleasedLocks ? 0 : services.getAppliedVersion());
     // SET and LOCK lock no row, and a query before them would take the snapshot.
     if (mayLockUnreportedRows
@@ -105,6 +102,15 @@ final class TransactionEffects {
     if (facts.isOpaque() && profile.kind() != StatementKind.MAINTENANCE) {
       trackSessionEffects(profile, services.getSchemaFacts().routines());
     }
+  }
+
+  /** For a statement that is not a plain read. */
+  TransactionCapture getOrCreateCapture() {
+    if (capture == null) {
+      capture = services.getDatabase().createCapture(backend.connection);
+      capture.getCallEffects().setProcessId(start.session().getProcessId());
+    }
+    return capture;
   }
 
   /** The writeset then has keys only for the row locks that statements have returned. */

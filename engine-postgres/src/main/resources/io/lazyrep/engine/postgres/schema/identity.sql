@@ -14,6 +14,15 @@ RETURNS TABLE (sequence oid, column_name name) LANGUAGE sql STABLE AS $$
     AND refobjsubid = attnum AND classid = refclassid AND deptype = 'i'
 $$;
 
+-- The identity columns that the caller could also insert explicitly. See IdentityInsertion.java.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_insertable_identities(table_id bigint)
+RETURNS TABLE (sequence_id bigint, column_name bytea) LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT objid::bigint, convert_to(attname, 'UTF8') FROM pg_attribute
+  JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = attrelid AND refobjsubid = attnum
+    AND classid = refclassid AND deptype = 'i'
+  WHERE attrelid = table_id::oid AND attidentity <> '' AND has_column_privilege(attrelid, attnum, 'INSERT')
+$$;
+
 -- Estimates how many values a statement draws before its first row is complete: one for each of its INSERT
 -- queries that another one's row can contain. context is a trigger's PG_CONTEXT, which lacks the text of an
 -- SQL function. After a low estimate, the agent requests the missing values, and 40001 follows if another
