@@ -50,3 +50,11 @@ of all. Idle replicas that fall behind on a slow host therefore still do not cou
 
 On VMs, five round trips were too little and differed between dispatchers. The target there is now twenty
 round trips, up to 60 ms. [The runs on VMs](shorter-path-on-vms.md) have the figures.
+
+## A burst that saturates the cores
+
+On 10 shared cores, `burst` had a read p99 of 23 to 33 ms in the overload, and recovered in 2 s. Admission looks only at the apply
+lag, and there the updates also compete with reads for cores. A second signal was designed: the mean latency of short reads. It
+needs a baseline for each statement, or else a few slow reports would throttle a healthy ingest, and a floor, or else it would
+slow every closed loop. It was not built, because after the row cache and the shared backends the same scenario gave 13 to 18 ms in
+nine seconds, and 28 ms in one, at a 70% higher rate. Each figure is from one run.

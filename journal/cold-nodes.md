@@ -1,0 +1,47 @@
+# Cold nodes
+
+## Problem
+
+A node that has just started costs four to five times the CPU, and reports healthy at once. With
+an active set of replicas, a standby stays cold for as long as it is not needed, and then gets all traffic at once.
+
+## Replicas: mirrors
+
+| option | verdict |
+|---|---|
+| A share of the traffic that grows with time | The first clients still pay for class loading, new backends and plans. It does nothing for a standby. Not built. |
+| Synthetic statements | They know neither the application's plans nor its hot pages, and cannot write. See below. |
+| **Copies of real attempts** | Chosen. |
+
+Nothing has an effect before certification, so a dispatcher can already run a first statement twice. `ReplicaWarmer` sends a copy to
+one cold standby at a time, at most 8 in 16 ms per event loop, until that loop has sent it 3,000 attempts. A replica that returns
+beside a warm one is outside the active set until then, for at most 30 s.
+
+**Invariant:** a mirror's statement is discardable, as for [execution during the barrier](execution-during-the-barrier.md), needs
+no lease, and is aborted at its first reply. `ColdReplicaTest` fails if the abort or the test for discardable statements is removed.
+
+A first version mirrored updates only while no home was named. A test on PostgreSQL showed that it then never did, because the first
+schema change names one.
+
+The gain of mirrors has not been measured yet.
+
+## A cluster that is cold as a whole
+
+`cold-surge` restarts all nodes and then offers the full rate at once. Mirrors cannot help, since nothing is warm. Four variants
+bounded what could be gained. Each is one run of 15 s on 10 cores, with 4 replicas, at 7,200 transactions per second (40% of the warm
+closed loop) and without the 5,000 logins. No transaction failed.
+
+| before the traffic | read p99 in the first second, ms | in the worst | in the last |
+|---|---|---|---|
+| Nothing | 3,981 | 8,225 | 5,931 |
+| 90,000 rounds of reads without a table, by pgbench, in 22 s | 3,228 | 4,817 | 1,237 |
+| The optimizing compilers' threads get only idle time | 2,818 | 3,588 | 1,614 |
+| No optimizing compiler | 2,212 | 2,310 | 13, from the tenth second |
+
+Wrong guess: that synthetic reads, the only work that leaves no trace, would remove most of the cost. They miss the row cache,
+writesets, certification and apply. They were not built into the nodes, because each start would burn tens of seconds of CPU and the
+scenario would still fail by two orders of magnitude. Idle-time compilation is not safe either: a saturated node might never warm.
+
+**The scenario fails.** With the logins and before the row cache, it lost 14,392 transactions to their 10 s timeout. Here nine JVMs
+share ten cores, so nodes with machines of their own should do better, which was not measured. Untried: the ahead-of-time cache of
+JDK 25, which stores profiles, and a rehearsal in which each process also runs its role in a throwaway cluster.
