@@ -1,6 +1,7 @@
 package io.lazyrep.certifier.handover;
 
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -11,8 +12,13 @@ import java.util.Map;
  * follower's own delays, and a load on all nodes, lengthen both and so prove nothing.
  */
 final class LeaderComparison {
-  /** Of the last 64 rounds. One pause below the default election timeout affects fewer. */
-  private static final int MIN_SLOW_ROUNDS = 23;
+  private static final double MIN_SLOW_SHARE = 0.375;
+
+  /** One pause below the default election timeout affects fewer consecutive rounds. */
+  private static final int MIN_SLOW_SPAN_ROUNDS = 23;
+
+  /** The other followers show how noisy the machines are, which needs a longer history. */
+  private static final int FOLLOWER_ROUND_COUNT = 256;
 
   /** The leader must be the slower side this many times as often as the other followers. */
   private static final int MIN_SLOW_RATIO = 5;
@@ -28,9 +34,11 @@ final class LeaderComparison {
   private final List<String> otherFollowerIds;
   private final Deque<Round> openRounds = new ArrayDeque<>();
 
-  // One bit for each round, the latest being the lowest.
+  private final BitSet slowFollowerRounds = new BitSet();
+  private int nextFollowerRound;
+
+  /** One bit for each round, the latest being the lowest. */
   private long slowLeaderBits;
-  private long slowFollowerBits;
 
   private long meanLeaderNanos;
 
@@ -54,9 +62,18 @@ final class LeaderComparison {
     }
   }
 
+  /** The short window detects a steady delay early, and the long one repeated long pauses. */
   boolean isLeaderSlow() {
-    return Long.bitCount(slowLeaderBits)
-        >= Math.max(MIN_SLOW_ROUNDS, MIN_SLOW_RATIO * Long.bitCount(slowFollowerBits));
+    return isLeaderSlowInLast(Long.SIZE / 2) || isLeaderSlowInLast(Long.SIZE);
+  }
+
+  private boolean isLeaderSlowInLast(int roundCount) {
+    long bits = slowLeaderBits << (Long.SIZE - roundCount);
+    int spanRounds = Long.SIZE - Long.numberOfLeadingZeros(bits) - Long.numberOfTrailingZeros(bits);
+    double followerShare = (double) slowFollowerRounds.cardinality() / FOLLOWER_ROUND_COUNT;
+    return spanRounds >= MIN_SLOW_SPAN_ROUNDS
+        && Long.bitCount(bits)
+            >= roundCount * Math.max(MIN_SLOW_SHARE, MIN_SLOW_RATIO * followerShare);
   }
 
   long getMeanLeaderNanos() {
@@ -74,7 +91,8 @@ final class LeaderComparison {
             .sorted()
             .toArray()[otherFollowerIds.size() / 2];
     slowLeaderBits = slowLeaderBits << 1 | (isSlower(leaderNanos, followerNanos) ? 1 : 0);
-    slowFollowerBits = slowFollowerBits << 1 | (isSlower(followerNanos, leaderNanos) ? 1 : 0);
+    slowFollowerRounds.set(nextFollowerRound, isSlower(followerNanos, leaderNanos));
+    nextFollowerRound = (nextFollowerRound + 1) % FOLLOWER_ROUND_COUNT;
     meanLeaderNanos += (leaderNanos - meanLeaderNanos) / 16;
   }
 

@@ -7,10 +7,13 @@ import io.lazyrep.core.certification.client.RemoteCertifierClient;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.simulation.SimulatedNetwork;
+import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.core.writeset.Writeset;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HandoverSimulationTest {
   private static final String FIRST_LEADER = "certifier-1";
   private static final Duration DELAY = Duration.ofMillis(10);
-  private static final Duration DETECTION_TIMEOUT = Duration.ofMillis(1600);
+  private static final Duration DETECTION_TIMEOUT = Duration.ofMillis(1000);
 
   @TempDir Path directory;
 
@@ -54,14 +57,54 @@ class HandoverSimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {50, 400})
-  void leaderThatRunsHalfOfTheTimeHandsOver(int pauseMillis) {
+  @CsvSource({"50, 900", "400, 1600"})
+  void leaderThatRunsHalfOfTheTimeHandsOver(int pauseMillis, int timeoutMillis) {
     startCluster(1, 3);
-    for (int elapsed = 0; elapsed < DETECTION_TIMEOUT.toMillis(); elapsed += 2 * pauseMillis) {
+    for (int elapsed = 0; elapsed < timeoutMillis; elapsed += 2 * pauseMillis) {
       pauseNode(FIRST_LEADER, pauseMillis);
       network.runFor(Duration.ofMillis(pauseMillis));
     }
     assertThat(getLeaderId()).isNotEqualTo(FIRST_LEADER);
+  }
+
+  /** A cold successor gives its first answers later than the former leader does. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void barriersAndTheStreamLeaveTheSlowFormerLeader(long seed) {
+    startCluster(seed, 3);
+    List<Duration> barrierTimes = recordBarrierTimes();
+    RecordingSubscriber subscriber = new RecordingSubscriber(LogPosition.START, writeset -> {});
+    certifiers.createClient("replica").subscribe(LogPosition.START, subscriber);
+    network.runFor(Duration.ofSeconds(1));
+    network.setExtraDelay(FIRST_LEADER, DELAY);
+    certifiers.waitUntil(() -> !getLeaderId().equals(FIRST_LEADER), DETECTION_TIMEOUT);
+    network.runFor(Duration.ofMillis(5));
+    pauseNode(getLeaderId(), 50);
+    network.runFor(Duration.ofMillis(200));
+
+    barrierTimes.clear();
+    for (int count = 0; count < 20; count++) {
+      long version = committedVersion + 1;
+      certifiers.waitUntil(() -> committedVersion == version, Duration.ofSeconds(1));
+      certifiers.waitUntil(() -> subscriber.position.version() >= version, DELAY.dividedBy(2));
+    }
+    assertThat(Collections.max(barrierTimes)).isLessThan(DELAY);
+  }
+
+  /** The delay is below that of a hedge. */
+  @ParameterizedTest
+  @ValueSource(strings = {"certifier-2", "certifier-3"})
+  void barriersLeaveASlightlySlowFollower(String followerId) {
+    startCluster(1, 3);
+    network.setMaxDelay(Duration.ofNanos(100_000));
+    List<Duration> barrierTimes = recordBarrierTimes();
+    network.runFor(Duration.ofMillis(100));
+    network.setExtraDelay(followerId, Duration.ofMillis(2));
+    network.runFor(Duration.ofMillis(100));
+
+    barrierTimes.clear();
+    network.runFor(Duration.ofMillis(100));
+    assertThat(Collections.max(barrierTimes)).isLessThan(Duration.ofMillis(4));
   }
 
   @Test
@@ -86,7 +129,16 @@ class HandoverSimulationTest {
 
   /** Each node is paused in {@code pausePercent} of all time slices. */
   @ParameterizedTest
-  @CsvSource({"1, 20, 30", "2, 50, 10", "3, 50, 30", "4, 80, 10", "5, 70, 30"})
+  @CsvSource({
+    "1, 20, 30",
+    "2, 50, 10",
+    "3, 50, 30",
+    "4, 80, 10",
+    "5, 70, 30",
+    "6, 5, 30",
+    "7, 10, 50",
+    "8, 30, 50"
+  })
   void overloadOfAllNodesCausesNoHandover(long seed, int pausePercent, int sliceMillis) {
     startCluster(seed, 3);
     for (int elapsed = 0; elapsed < 60_000; elapsed += sliceMillis) {
@@ -158,6 +210,22 @@ class HandoverSimulationTest {
           assertThat(verdict).isEqualTo(new Verdict.Committed(++committedVersion));
           network.getNode("client").schedule(Duration.ofMillis(5), this::commitRepeatedly);
         });
+  }
+
+  /** Requests barriers from now on, and adds their round trips to the result. */
+  private List<Duration> recordBarrierTimes() {
+    List<Duration> times = new ArrayList<>();
+    network
+        .getNode("client")
+        .scheduleRepeating(
+            Duration.ofMillis(2),
+            () -> {
+              long startNanos = network.getNanoTime();
+              client.requestBarrier(
+                  committedVersion,
+                  barrier -> times.add(Duration.ofNanos(network.getNanoTime() - startNanos)));
+            });
+    return times;
   }
 
   private void pauseNode(String nodeId, int durationMillis) {

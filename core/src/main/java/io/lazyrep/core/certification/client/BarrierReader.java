@@ -34,6 +34,9 @@ final class BarrierReader implements AutoCloseable {
   /** The least interval at which an open round is repeated to all nodes. */
   private static final long MIN_REPEAT_NANOS = 50_000_000;
 
+  /** If a follower answers this long after the leader, the next round asks all nodes. */
+  private static final long MAX_FOLLOWER_WAIT_NANOS = 1_000_000;
+
   /** One request, and the answers that were given after it. */
   private static final class Round {
     final CertifierRequest.ReadBarrier request;
@@ -43,6 +46,7 @@ final class BarrierReader implements AutoCloseable {
     CertifierResponse.@Nullable LeaderBarrier answer;
     Collection<Peer> askedPeers = List.of();
     long sendNanos;
+    long answerNanos;
 
     Round(
         CertifierRequest.ReadBarrier request,
@@ -157,6 +161,7 @@ final class BarrierReader implements AutoCloseable {
     Round round = openRounds.get(answer.round());
     if (round != null && (round.answer == null || round.answer.term() < answer.term())) {
       round.answer = answer;
+      round.answerNanos = scheduler.getNanoTime();
     }
     onTerm(peer, answer.round(), answer.term());
   }
@@ -181,8 +186,10 @@ final class BarrierReader implements AutoCloseable {
         });
     if (quorum.size() >= quorumSize) {
       openRounds.remove(roundId);
-      trimQuorum(quorum, quorumSize);
-      lastQuorum = quorum;
+      boolean hasSlowFollower =
+          round.askedPeers.size() < links.getPeers().size()
+              && scheduler.getNanoTime() - round.answerNanos > MAX_FOLLOWER_WAIT_NANOS;
+      lastQuorum = hasSlowFollower ? Set.of() : selectFastest(quorum, quorumSize);
       // The limit keeps a failover from delaying the hedges that follow it.
       long sampleNanos = Math.min(scheduler.getNanoTime() - round.startNanos, getHedgeDelayNanos());
       meanRoundTripNanos += (sampleNanos - meanRoundTripNanos) / 16;
@@ -190,13 +197,17 @@ final class BarrierReader implements AutoCloseable {
     }
   }
 
-  /** Removes followers until {@code quorumSize} nodes are left. */
-  private void trimQuorum(Set<Peer> quorum, int quorumSize) {
-    for (Iterator<Peer> iterator = quorum.iterator(); quorum.size() > quorumSize; ) {
-      if (iterator.next() != links.getLeader()) {
-        iterator.remove();
-      }
+  /** Returns the leader and the first followers of {@code quorum}, which is in arrival order. */
+  private Set<Peer> selectFastest(Set<Peer> quorum, int quorumSize) {
+    Set<Peer> fastest = new LinkedHashSet<>();
+    Peer leader = links.getLeader();
+    if (leader != null && quorum.contains(leader)) {
+      fastest.add(leader);
     }
+    for (Iterator<Peer> iterator = quorum.iterator(); fastest.size() < quorumSize; ) {
+      fastest.add(iterator.next());
+    }
+    return fastest;
   }
 
   @Override
