@@ -52,8 +52,8 @@ public final class FakeConsensusGroup {
     this.snapshotRoot = snapshotRoot;
   }
 
-  Consensus join(SimulatedReactor reactor, StateMachine machine, Runnable onSnapshotSaved) {
-    Member member = new Member(reactor, machine, onSnapshotSaved);
+  Consensus join(SimulatedReactor reactor, StateMachine machine) {
+    Member member = new Member(reactor, machine);
     members.put(reactor.getNodeId(), member);
     Snapshot snapshot = snapshotsByNode.get(reactor.getNodeId());
     if (snapshot != null) {
@@ -115,7 +115,6 @@ public final class FakeConsensusGroup {
 
     private final SimulatedReactor reactor;
     private final StateMachine machine;
-    private final Runnable onSnapshotSaved;
     private final Deque<Read> reads = new ArrayDeque<>();
     private long leaderTerm = NO_TERM;
     private int commitIndex;
@@ -123,10 +122,9 @@ public final class FakeConsensusGroup {
     private boolean isLoading;
     private boolean isPaused;
 
-    Member(SimulatedReactor reactor, StateMachine machine, Runnable onSnapshotSaved) {
+    Member(SimulatedReactor reactor, StateMachine machine) {
       this.reactor = reactor;
       this.machine = machine;
-      this.onSnapshotSaved = onSnapshotSaved;
     }
 
     private void onTick() {
@@ -218,7 +216,6 @@ public final class FakeConsensusGroup {
               (result, failure) -> {
                 if (failure == null) {
                   snapshotsByNode.put(reactor.getNodeId(), snapshot);
-                  onSnapshotSaved.run();
                 }
                 onCompletion.accept(failure == null);
               });

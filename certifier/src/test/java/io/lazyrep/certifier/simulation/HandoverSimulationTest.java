@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HandoverSimulationTest {
   private static final String FIRST_LEADER = "certifier-1";
   private static final Duration DELAY = Duration.ofMillis(10);
-  private static final Duration DETECTION_TIMEOUT = Duration.ofMillis(1000);
+  private static final Duration DETECTION_TIMEOUT = Duration.ofSeconds(1);
 
   @TempDir Path directory;
 

@@ -20,7 +20,6 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -46,9 +45,6 @@ public final class SimulatedCertifiers {
   private final Map<String, FaultyDisk> disks = new HashMap<>();
   private final Map<String, List<Runnable>> stalledTasks = new HashMap<>();
   private final Map<String, Node> nodes = new TreeMap<>();
-
-  /** The length of each unsealed segment when a snapshot last relied on it. */
-  private final Map<Path, Long> syncedLengths = new HashMap<>();
 
   public SimulatedCertifiers(
       long seed, int nodeCount, Path directory, Map<String, String> settings) {
@@ -92,7 +88,7 @@ public final class SimulatedCertifiers {
               () -> Instant.EPOCH.plusNanos(reactor.getNanoTime()),
               cluster,
               node,
-              machine -> consensus.join(reactor, machine, () -> recordSyncedLengths(nodeId)),
+              machine -> consensus.join(reactor, machine),
               stream,
               reactor,
               metrics);
@@ -108,11 +104,11 @@ public final class SimulatedCertifiers {
         network.getNode(nodeId), nodeId, nodeIds, service.getConsensus(), service::handOver);
   }
 
-  /** Crashes a node, and drops a random part of what it wrote after its last snapshot. */
+  /** Crashes a node, and drops a random part of what it has not synced. */
   public void cutPower(String nodeId) throws IOException {
     network.getNode(nodeId).crash();
     for (Path file : listSegments(nodeId, ".open")) {
-      long syncedLength = Math.min(Files.size(file), syncedLengths.getOrDefault(file, 0L));
+      long syncedLength = getDisk(nodeId).getSyncedLength(file);
       try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
         output.setLength(network.getRandom().nextLong(syncedLength, output.length() + 1));
       }
@@ -181,9 +177,5 @@ public final class SimulatedCertifiers {
 
   private Path getStoreDirectory(String nodeId) {
     return cluster.getNode(nodeId).dataDirectory().resolve("writesets");
-  }
-
-  private void recordSyncedLengths(String nodeId) {
-    listSegments(nodeId, ".open").forEach(file -> syncedLengths.put(file, file.toFile().length()));
   }
 }

@@ -54,6 +54,14 @@ public final class FaultyDisk implements FileOpener {
     isSyncIgnored = false;
   }
 
+  /** Returns the length of the prefix of {@code file} that has no unsynced write. */
+  public synchronized long getSyncedLength(Path file) throws IOException {
+    return unsyncedWrites.stream()
+        .filter(write -> write.file().equals(file))
+        .mapToLong(UnsyncedWrite::offset)
+        .reduce(Files.size(file), Math::min);
+  }
+
   /** Inverts one bit of {@code file}. */
   public static void flipBit(Path file, long offset) throws IOException {
     try (FileChannel channel = FileOpener.DEFAULT.openFile(file)) {
