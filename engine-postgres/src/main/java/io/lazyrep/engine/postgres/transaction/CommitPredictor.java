@@ -13,13 +13,21 @@ public final class CommitPredictor {
   /** How often in a row a further statement has followed each shape. */
   private final byte[] continuationCounts = new byte[ENTRY_COUNT];
 
-  /** Returns the index that the other methods take. */
+  /** Returns a small hash of the shape of {@code profile}. */
   public static int computeIndex(StatementProfile profile) {
     int hash =
         profile.shape() == null
             ? profile.kind().name().hashCode()
             : profile.shape().text().hashCode();
     return (hash ^ (hash >>> 16)) & (ENTRY_COUNT - 1);
+  }
+
+  /**
+   * Returns the index that the other methods take. A statement can end one kind of transaction and
+   * be in the middle of another, which the shape of their first write tells apart.
+   */
+  static int combineIndexes(int firstShapeIndex, int shapeIndex) {
+    return (30 * firstShapeIndex + shapeIndex) & (ENTRY_COUNT - 1);
   }
 
   public boolean mayPrecedeCommit(int index) {

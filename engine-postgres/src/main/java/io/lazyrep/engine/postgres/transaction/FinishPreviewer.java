@@ -24,6 +24,7 @@ final class FinishPreviewer {
   private static final long FREE_WORK_BYTES = 16 << 10;
 
   private final CommitPredictor predictor;
+  private int firstShapeIndex = NO_STATEMENT;
   private int lastStatementIndex = NO_STATEMENT;
   private long builtBytes;
   private boolean isDisabled;
@@ -60,7 +61,9 @@ final class FinishPreviewer {
     }
     for (ProfileCache.Entry entry : entries) {
       if (entry != null) {
-        lastStatementIndex = CommitPredictor.computeIndex(entry.profile);
+        int shapeIndex = CommitPredictor.computeIndex(entry.profile);
+        firstShapeIndex = firstShapeIndex == NO_STATEMENT ? shapeIndex : firstShapeIndex;
+        lastStatementIndex = CommitPredictor.combineIndexes(firstShapeIndex, shapeIndex);
       }
     }
     long byteCount = capture.estimateBytes();

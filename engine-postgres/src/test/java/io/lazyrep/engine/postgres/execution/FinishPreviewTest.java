@@ -83,6 +83,21 @@ class FinishPreviewTest extends SharedReplica {
   }
 
   @Test
+  void isOmittedOnlyInTheTransactionsThatContinueAfterAStatement() {
+    String start = "UPDATE items AS start SET amount = 1 WHERE id = -2";
+    String common = "UPDATE items AS common SET amount = 1 WHERE id = -3";
+    for (int round = 0; round < 20; round++) {
+      TestSession.Transaction longer = session.begin();
+      assertThat(runAnalyzed(longer, start, common) != null).isEqualTo(round < 16);
+      runAnalyzed(longer, UPDATE);
+      longer.call(EngineTransaction::abort);
+      TestSession.Transaction shorter = session.begin();
+      assertThat(runAnalyzed(shorter, common)).isNotNull();
+      shorter.call(EngineTransaction::abort);
+    }
+  }
+
+  @Test
   void costsLinearWorkInALongTransaction() {
     TestSession.Transaction transaction = session.begin();
     long previewBytes = 0;
