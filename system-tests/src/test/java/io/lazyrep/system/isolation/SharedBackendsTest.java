@@ -7,21 +7,22 @@ import io.lazyrep.check.CheckSettings;
 import io.lazyrep.check.model.ModelKind;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.Role;
+import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.system.support.FaultHistory;
 import io.lazyrep.system.support.Sql;
 import io.lazyrep.system.support.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Real clients on replicas that share backends at any load. */
 class SharedBackendsTest {
-  private static final int ROUND_COUNT = 40;
-
   @Test
   void historyIsValidWhileAReplicaIsRestarted() throws Exception {
     // A lease would stop the sharing of interactive transactions on its replica.
@@ -56,7 +57,7 @@ class SharedBackendsTest {
   @Test
   void keepsTransactionsApartAndMovesOneThatReadsItsStartTime() throws SQLException {
     try (TestCluster cluster = createBuilder().replicas(1).start()) {
-      assertThat(findAnomalies(cluster)).isEmpty();
+      assertThat(findAnomaly(cluster, 40, anomaly -> true)).isEmpty();
       assertThat(sumMetric(cluster, "snapshot_imports")).isPositive();
       try (Connection client = cluster.connect()) {
         client.setAutoCommit(false);
@@ -69,46 +70,60 @@ class SharedBackendsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "SKIP_SHARED_ROLLBACK, dirty read",
+    "SKIP_REPEATED_WRITES, missed own write",
+    "SKIP_SNAPSHOT_IMPORT, changed snapshot",
+    "JOIN_OLD_SNAPSHOT, stale read"
+  })
+  void scheduleCatchesInjectedFault(InjectedFault fault, String anomaly) throws SQLException {
+    try (TestCluster cluster = createBuilder().replicas(1).injectFault(fault).start()) {
+      assertThat(findAnomaly(cluster, 2000, anomaly::equals)).contains(anomaly);
+    }
+  }
+
   /** The first rounds also make the replica analyze the statements. */
-  private static Set<String> findAnomalies(TestCluster cluster) throws SQLException {
+  private static Optional<String> findAnomaly(
+      TestCluster cluster, int maxRoundCount, Predicate<String> filter) throws SQLException {
     cluster.execute(
         "CREATE TABLE items (id int PRIMARY KEY, amount int)",
         "INSERT INTO items SELECT generate_series(1, 4), 0");
-    Set<String> anomalies = new HashSet<>();
+    Optional<String> anomaly = Optional.empty();
     try (Connection writer = cluster.connect();
         Connection other = cluster.connect()) {
       writer.setAutoCommit(false);
       cluster.waitUntil("backends are shared", () -> isInteractiveReadShared(cluster, writer));
-      for (int round = 1; round <= ROUND_COUNT; round++) {
+      for (int round = 1; round <= maxRoundCount && anomaly.isEmpty(); round++) {
         try {
-          runRound(writer, other, round, anomalies);
+          anomaly = runRound(writer, other, round).filter(filter);
         } catch (SQLException exception) {
-          anomalies.add(exception.getSQLState());
+          anomaly = Optional.of(exception.getSQLState()).filter(filter);
         }
         writer.rollback();
       }
     }
-    return anomalies;
+    return anomaly;
   }
 
-  private static void runRound(
-      Connection writer, Connection other, int round, Set<String> anomalies) throws SQLException {
+  private static Optional<String> runRound(Connection writer, Connection other, int round)
+      throws SQLException {
     Sql.execute(writer, "UPDATE items SET amount = " + round + " WHERE id = 1");
     if (!Sql.queryColumn(other, "SELECT id FROM items WHERE amount = " + round).isEmpty()) {
-      anomalies.add("dirty read");
+      return Optional.of("dirty read");
     }
     if (readAmount(writer, 1) != round) {
-      anomalies.add("missed own write");
+      return Optional.of("missed own write");
     }
     Sql.execute(other, "UPDATE items SET amount = " + -round + " WHERE id = 2");
-    if (readAmount(other, 2) != -round) {
-      anomalies.add("stale read");
+    if (Sql.queryColumn(other, "SELECT id FROM items WHERE amount = " + -round).isEmpty()) {
+      return Optional.of("stale read");
     }
     // A write with a subquery needs a backend of its own.
     String copy = "UPDATE items SET amount = (SELECT amount FROM items WHERE id = 2) WHERE id = 3";
-    if (Sql.queryValue(writer, copy + " RETURNING amount").equals(Integer.toString(-round))) {
-      anomalies.add("changed snapshot");
-    }
+    return Sql.queryValue(writer, copy + " RETURNING amount").equals(Integer.toString(-round))
+        ? Optional.of("changed snapshot")
+        : Optional.empty();
   }
 
   /** The lease of the DDL stops that for a few seconds. */

@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres.sharing;
 
 import io.lazyrep.core.SqlError;
+import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.engine.postgres.apply.SnapshotGate;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ExecutionErrors;
@@ -105,8 +106,9 @@ final class SharedBackend implements Borrower {
     return !needsNewSnapshot
         && schemaEpoch == services.getSchemaEpoch()
         && holders.size() < MAX_HOLDER_COUNT
-        && snapshotVersion == services.getAppliedVersion()
-        && getNanoTime() - snapshotNanos < MAX_JOIN_AGE_NANOS;
+        && ((snapshotVersion == services.getAppliedVersion()
+                && getNanoTime() - snapshotNanos < MAX_JOIN_AGE_NANOS)
+            || InjectedFault.JOIN_OLD_SNAPSHOT.isEnabled());
   }
 
   /** Whether it can replace its snapshot now. */
@@ -247,10 +249,9 @@ final class SharedBackend implements Borrower {
   private void writeMembers() {
     boolean holdsLocks = false;
     for (SharedTransaction member : running) {
-      boolean hasWritten = member.writeRun(this, getBackend());
-      holdsLocks = !hasWritten;
+      holdsLocks = !member.writeRun(this, getBackend());
       if (!holdsLocks) {
-        writeCommand(ROLLBACK_TO_SAVEPOINT, ReplyHandler.IGNORE);
+        writeRollback();
       }
     }
     ReloadMonitor monitor = services.getReloadMonitor();
@@ -262,6 +263,13 @@ final class SharedBackend implements Borrower {
           .thenAccept(loadTime -> isConfigurationChecked = monitor.isChecked(loadTime));
     }
     if (holdsLocks) {
+      writeRollback();
+    }
+  }
+
+  /** If it fails, the backend skips the rest of the segment, and the next one repeats it. */
+  private void writeRollback() {
+    if (!InjectedFault.SKIP_SHARED_ROLLBACK.isEnabled()) {
       writeCommand(ROLLBACK_TO_SAVEPOINT, ReplyHandler.IGNORE);
     }
   }

@@ -6,6 +6,7 @@ import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.engine.postgres.analysis.ProfileCache;
 import io.lazyrep.engine.postgres.connection.ExecutionErrors;
 import io.lazyrep.engine.postgres.pool.AnalysisContext;
@@ -192,7 +193,10 @@ public final class SharedTransaction {
       snapshotVersion = target.getSnapshotVersion();
       executor = new SharedRunExecutor(services, start, getContext(), pooled, snapshotVersion);
     }
-    List<Run> repeatedRuns = history.listRepeatedRuns(statement);
+    List<Run> repeatedRuns =
+        InjectedFault.SKIP_REPEATED_WRITES.isEnabled()
+            ? List.of()
+            : history.listRepeatedRuns(statement);
     executor.writeRun(repeatedRuns, statement.run());
     return statement.isWrite() || !repeatedRuns.isEmpty();
   }

@@ -6,6 +6,7 @@ import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.engine.postgres.analysis.ProfileCache;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.connection.ExecutionErrors;
@@ -33,8 +34,7 @@ import org.jspecify.annotations.Nullable;
  * it, as {@code now()} does, gets {@link Outcome.Aborted#NEEDS_OWN_SNAPSHOT} instead.
  */
 final class SnapshotImport implements TransactionListener {
-  /** A repetition waits only for a later writer of the same row, which it should have blocked. */
-  private static final Duration REPETITION_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration LOCK_CHECK_INTERVAL = Duration.ofMillis(50);
 
   private enum State {
     REPEATING,
@@ -49,7 +49,7 @@ final class SnapshotImport implements TransactionListener {
   private final List<RunHistory.Entry> history;
   private State state = State.REPEATING;
   private int repeatedCount;
-  private Cancellable timeout = () -> {};
+  private Cancellable lockCheck = () -> {};
   private @Nullable PostgresTransaction solo;
 
   /** The run whose completion the agent awaits, until {@code solo} has it. */
@@ -97,28 +97,38 @@ final class SnapshotImport implements TransactionListener {
             start,
             this,
             (operations, finish) -> abortWith(ExecutionErrors.BLOCKED_APPLIER));
-    solo.importSnapshot(snapshot);
+    if (!InjectedFault.SKIP_SNAPSHOT_IMPORT.isEnabled()) {
+      solo.importSnapshot(snapshot);
+    }
     owner.setSoloTransaction(solo);
+    scheduleLockCheck();
     repeatNextRun();
   }
 
   private void repeatNextRun() {
-    timeout = services.getScheduler().schedule(REPETITION_TIMEOUT, this::checkRepetition);
     Run run = history.get(repeatedCount).statement().run();
     getSolo().run(run.operations(), run.entries(), false);
   }
 
-  /** The pool limits the wait for a backend. */
-  private void checkRepetition() {
-    if (getSolo().hasRunFor(REPETITION_TIMEOUT)) {
+  /**
+   * A repetition that waits for a lock has lost it to a transaction that it should have blocked.
+   * That one can in turn wait for this one, outside the server.
+   */
+  private void scheduleLockCheck() {
+    Runnable check =
+        () -> getSolo().checkLockWait().thenAcceptAsync(this::onLockCheck, services.getScheduler());
+    lockCheck = services.getScheduler().schedule(LOCK_CHECK_INTERVAL, check);
+  }
+
+  private void onLockCheck(boolean isWaiting) {
+    if (state == State.REPEATING && isWaiting) {
       abortWith(ExecutionErrors.BLOCKED_APPLIER);
-    } else {
-      timeout = services.getScheduler().schedule(REPETITION_TIMEOUT, this::checkRepetition);
+    } else if (state == State.REPEATING) {
+      scheduleLockCheck();
     }
   }
 
   private void onRepetitionEnd(byte[] output, Outcome outcome) {
-    timeout.cancel();
     shared.releaseSnapshot();
     byte[] expectedOutput = history.get(repeatedCount++).output();
     if (outcome instanceof Outcome.Aborted aborted) {
@@ -133,6 +143,7 @@ final class SnapshotImport implements TransactionListener {
       repeatNextRun();
     } else {
       state = State.IMPORTED;
+      lockCheck.cancel();
       if (pendingLease != null) {
         getSolo().enterLease(pendingLease);
       }
@@ -212,7 +223,7 @@ final class SnapshotImport implements TransactionListener {
 
   void abort() {
     state = State.ENDED;
-    timeout.cancel();
+    lockCheck.cancel();
     if (solo != null) {
       solo.abort();
     }

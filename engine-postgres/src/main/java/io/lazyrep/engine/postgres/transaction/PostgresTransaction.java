@@ -21,7 +21,6 @@ import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.HomeContext;
 import io.lazyrep.replica.engine.TransactionListener;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -100,11 +99,18 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
     return importedSnapshot;
   }
 
-  /** Whether its backend has been working on the current run for {@code duration}. */
-  public boolean hasRunFor(Duration duration) {
-    return state == TransactionState.RUNNING
-        && services.getScheduler().getNanoTime() - getBackend().busySinceNanos
-            >= duration.toNanos();
+  /** Returns a future of whether its running statement waits for a lock. */
+  public CompletableFuture<Boolean> checkLockWait() {
+    if (state != TransactionState.RUNNING) {
+      return CompletableFuture.completedFuture(false);
+    }
+    int processId = getBackend().connection.getProcessId();
+    return services
+        .getPool()
+        .readBlockersByWaiter()
+        .handle(
+            (blockers, failure) ->
+                failure == null && !blockers.getOrDefault(processId, List.of()).isEmpty());
   }
 
   @Override

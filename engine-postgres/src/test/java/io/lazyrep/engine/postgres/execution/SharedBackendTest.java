@@ -189,6 +189,18 @@ class SharedBackendTest {
   }
 
   @Test
+  void abortsOneOfTwoWritersOfARowThatBothTakeTheirLocks() {
+    List<Transaction> writers = List.of(session.begin(), replica.openSession().begin());
+    SharingReplica.sendTogether(
+        replica, () -> writers.forEach(writer -> writer.send(toQueries(ADD_FIRST), false)));
+    writers.forEach(Transaction::takeResult);
+    new LeasedAttempt(replica, true, TableSet.ALL).transaction.query(READ_SECOND);
+    assertThat(writers)
+        .map(writer -> writer.run(READ_FIRST).getSqlState())
+        .containsExactlyInAnyOrder("ok", "40001");
+  }
+
+  @Test
   void takesItsLocksWhileItIsIdle() throws IOException {
     session.begin().query(ADD_FIRST);
     BackendConnection superuser = replica.connectSuperuser();
