@@ -15,6 +15,7 @@ from support.replicas import check_replicas
 from support.sql import execute, find_error, try_execute
 from support.waiting import wait_for_result
 
+STREAMS_PER_REPLICA = 8
 START = "START_REPLICATION SLOT consumer LOGICAL 0/0 (proto_version '1', publication_names 'changes'"
 SQLSTATES_BY_COMMAND = {
     "CREATE_REPLICATION_SLOT consumer LOGICAL pgoutput": "42710",
@@ -118,6 +119,16 @@ def test_slot_has_one_consumer(cluster):
             assert find_error(connection, "SELECT pg_drop_replication_slot('consumer')").startswith("55006")
             assert execute(connection, "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots") == [(True,)]
         wait_until_inactive(cluster)
+
+
+def test_streams_beyond_the_limit_are_refused(cluster):
+    cluster.execute("INSERT INTO items VALUES (1)")
+    with contextlib.ExitStack() as stack:
+        for index in range(STREAMS_PER_REPLICA * cluster.replica_count):
+            connection = stack.enter_context(contextlib.closing(connect_for_replication(cluster)))
+            execute(connection, f"CREATE_REPLICATION_SLOT slot_{index} TEMPORARY LOGICAL pgoutput")
+        assert find_stream_error(cluster).pgcode == "53300"
+    wait_for_result(lambda: find_stream_error(cluster) is None, "a free connection")
 
 
 def test_exported_snapshot_precedes_stream(cluster):

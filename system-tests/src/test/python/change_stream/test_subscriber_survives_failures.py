@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from support.change_stream import compute_checksums, copy_dump, publish_all_tables, subscribe, wait_for_subscriber
+from support.change_stream import compute_checksums, copy_schema, publish_all_tables, subscribe, wait_for_subscriber
 from support.cluster import LAUNCHER
 from support.imports import Source
 from support.nodes import get_leader_id, kill_nodes, read_log, start_nodes
@@ -25,7 +25,7 @@ def test_subscriber_survives_failures(cluster):
     cluster.run_command("bench", "on-sale", "--load-only", "--scale=5")
     publish_all_tables(cluster, "")
     with Source(cluster, {"wal_retrieve_retry_interval": "500ms"}) as subscriber:
-        copy_dump(cluster, subscriber, "--schema-only")
+        copy_schema(cluster, subscriber)
         driver = subprocess.Popen(
             [LAUNCHER, "bench", "on-sale", "--dir", cluster.directory, "--skip-load", "--connections=16", "--rate=400",
              "--duration=450", "--open-holds=50"], env=cluster.environment, stdout=subprocess.DEVNULL)

@@ -7,9 +7,9 @@ import contextlib
 
 import pytest
 
-from support.change_stream import (compute_checksums, copy_dump, publish_all_tables, select_newest_postgres, subscribe,
-                                   wait_for_subscriber)
-from support.cluster import Cluster
+from support.change_stream import (compute_checksums, copy_dump, copy_schema, publish_all_tables, select_newest_postgres,
+                                   subscribe, wait_for_subscriber)
+from support.cluster import PASSWORD, Cluster
 from support.imports import Source
 from support.sql import StatementLoop
 
@@ -49,11 +49,14 @@ def test_subscription(monkeypatch, is_cluster_newest, is_subscriber_newest, opti
 
 def check_subscription(cluster, subscriber, options):
     publish_all_tables(cluster, SCHEMA)
-    copy_dump(cluster, subscriber, "--schema-only")
+    cluster.execute(f"CREATE ROLE warehouse LOGIN REPLICATION PASSWORD '{PASSWORD}';"
+                    " GRANT SELECT ON ALL TABLES IN SCHEMA public TO warehouse;"
+                    " ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO warehouse")
+    copy_schema(cluster, subscriber)
     with contextlib.ExitStack() as stack:
         for row_id in range(1, 4):
             stack.callback(StatementLoop(cluster.connect(), LOAD.format(row_id), pause_seconds=0).stop)
-        subscribe(subscriber, cluster, options=options)
+        subscribe(subscriber, cluster, options=options, user="warehouse")
         wait_for_subscriber(subscriber, cluster)
     for sql in CHANGES:
         cluster.retry_transaction(sql)
@@ -68,6 +71,6 @@ def check_subscription(cluster, subscriber, options):
 
     # The remaining steps of docs/change-stream.md.
     subscriber.execute("DROP SUBSCRIPTION subscriber")
-    copy_dump(cluster, subscriber, "--data-only", "--table=*_seq")
+    copy_dump(cluster, subscriber, "pg_dump", "--data-only", "--table=*_seq")
     assert subscriber.execute("SELECT nextval('entries_id_seq') > max(id) FROM entries") == [(True,)]
     assert cluster.execute("SELECT slot_name FROM pg_replication_slots") == []

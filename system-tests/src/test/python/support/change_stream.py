@@ -166,18 +166,22 @@ def find_stream_error(server, **consumer_options):
     return None
 
 
-def copy_dump(cluster, server, *options):
-    dump = subprocess.run(
-        [get_program_path("pg_dump"), "--no-owner", "--no-publications", *options,
-         f"postgresql://lazyrep:{PASSWORD}@127.0.0.1:{cluster.port}/lazyrep"], check=True, capture_output=True).stdout
-    subprocess.run([get_program_path("psql"), "-X", "--set=ON_ERROR_STOP=1", server.uri], input=dump, check=True,
-                   capture_output=True)
+def copy_schema(cluster, server):
+    copy_dump(cluster, server, "pg_dumpall", "--roles-only", "--no-role-passwords", "--database=lazyrep")
+    copy_dump(cluster, server, "pg_dump", "--schema-only", "--no-publications")
 
 
-def subscribe(subscriber, cluster, dispatcher_count=1, options="copy_data = true"):
+def copy_dump(cluster, server, program, *options):
+    uri = f"postgresql://lazyrep:{PASSWORD}@127.0.0.1:{cluster.port}/lazyrep"
+    dump = subprocess.run([get_program_path(program), *options, f"--dbname={uri}"], check=True, stdout=subprocess.PIPE).stdout
+    subprocess.run([get_program_path("psql"), "-X", "--set=ON_ERROR_STOP=1", server.uri], check=True,
+                   input=dump.replace(b" GRANTED BY lazyrep_agent", b""), stdout=subprocess.DEVNULL)
+
+
+def subscribe(subscriber, cluster, dispatcher_count=1, options="copy_data = true", user="lazyrep"):
     ports = ",".join(str(cluster.port + index) for index in range(dispatcher_count))
     hosts = ",".join(["127.0.0.1"] * dispatcher_count)
-    subscriber.execute(f"CREATE SUBSCRIPTION subscriber CONNECTION 'host={hosts} port={ports} user=lazyrep dbname=lazyrep"
+    subscriber.execute(f"CREATE SUBSCRIPTION subscriber CONNECTION 'host={hosts} port={ports} user={user} dbname=lazyrep"
                        f" password={PASSWORD} sslmode=disable' PUBLICATION changes WITH ({options})")
 
 

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
@@ -82,9 +83,11 @@ public final class Replica implements RunningNode {
   private void serveChangeStreams(NettyReactor streamReactor) {
     List<String> certifierIds =
         cluster.getNodes(Role.CERTIFIER).stream().map(NodeConfig::id).toList();
+    Semaphore permits = new Semaphore(ChangeStreamRequest.MAX_CONNECTIONS);
     streamReactor.serve(
         ChangeStreamRequest.PROTOCOL,
-        () -> new ChangeStreamConnection(agent, streamReactor, streamWorkers, certifierIds));
+        () ->
+            new ChangeStreamConnection(agent, streamReactor, streamWorkers, certifierIds, permits));
   }
 
   /** Returns at once, while the engine starts. {@code engineFactory} runs on the event loop. */

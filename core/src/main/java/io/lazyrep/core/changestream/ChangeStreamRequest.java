@@ -14,6 +14,9 @@ public sealed interface ChangeStreamRequest {
   /** The replica stops sending while this many bytes are unacknowledged. */
   int WINDOW_BYTES = 1 << 20;
 
+  /** A replica serves this many connections, each of which takes one to its server. */
+  int MAX_CONNECTIONS = 8;
+
   /** Asks for a snapshot of {@code minVersion} or a later version. */
   record ExportSnapshot(long minVersion) implements ChangeStreamRequest {}
 

@@ -22,6 +22,9 @@ public sealed interface ChangeStreamResponse {
   /** This replica cannot continue, but another one may. */
   record Unavailable(String reason) implements ChangeStreamResponse {}
 
+  /** This replica has {@link ChangeStreamRequest#MAX_CONNECTIONS} others. */
+  record Full() implements ChangeStreamResponse {}
+
   /** No replica can continue. */
   record Failed(SqlError error) implements ChangeStreamResponse {}
 

@@ -1,5 +1,6 @@
 package io.lazyrep.dispatcher.changestream;
 
+import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.changestream.ChangeStreamRequest;
 import io.lazyrep.core.changestream.ChangeStreamResponse;
 import io.lazyrep.core.runtime.Cancellable;
@@ -25,10 +26,16 @@ public final class SnapshotExport implements Cancellable {
                     ? new CompletableFuture<>()
                     : CompletableFuture.completedFuture(
                         new ChangeStreamRequest.ExportSnapshot(minVersion)),
-            (replicaId, response) -> {
-              var exported = (ChangeStreamResponse.Snapshot) response;
-              snapshot.complete(new Snapshot(replicaId, exported.nativeId(), exported.version()));
-            });
+            this::onResponse);
+  }
+
+  private void onResponse(String replicaId, ChangeStreamResponse response) {
+    if (response instanceof ChangeStreamResponse.Snapshot exported) {
+      snapshot.complete(new Snapshot(replicaId, exported.nativeId(), exported.version()));
+    } else {
+      snapshot.completeExceptionally(
+          new SqlErrorException(((ChangeStreamResponse.Failed) response).error()));
+    }
   }
 
   /** It stays incomplete while no replica serves. */

@@ -1,5 +1,6 @@
 package io.lazyrep.dispatcher.changestream;
 
+import io.lazyrep.core.SqlError;
 import io.lazyrep.core.changestream.ChangeStreamRequest;
 import io.lazyrep.core.changestream.ChangeStreamResponse;
 import io.lazyrep.core.runtime.Cancellable;
@@ -26,6 +27,12 @@ final class SourceConnection implements Cancellable {
   /** For this long, the replica may apply nothing while another one is ahead of it. */
   private static final int MAX_STALLED_TICKS = 100;
 
+  private static final SqlError TOO_MANY_STREAMS =
+      SqlError.of(
+          "53300",
+          "each replica already serves %d change streams or their snapshots"
+              .formatted(ChangeStreamRequest.MAX_CONNECTIONS));
+
   private final Reactor reactor;
   private final ReplicaPool replicas;
   private final Supplier<CompletableFuture<ChangeStreamRequest>> requestFactory;
@@ -33,10 +40,12 @@ final class SourceConnection implements Cancellable {
   private final Cancellable timer;
   private @Nullable Attempt attempt;
   private int attemptCount;
+  private int refusalCount;
 
   /**
    * @param requestFactory is called for each replica. If its future fails, the caller must cancel.
-   * @param listener gets the replica's id, and each answer but heartbeats and {@code Unavailable}
+   * @param listener gets the replica's id, and each answer that ends no mere attempt and is no
+   *     heartbeat
    */
   SourceConnection(
       Reactor reactor,
@@ -124,7 +133,13 @@ final class SourceConnection implements Cancellable {
       silentTicks = 0;
       if (response instanceof ChangeStreamResponse.Unavailable unavailable) {
         fail(unavailable.reason());
+      } else if (response instanceof ChangeStreamResponse.Full) {
+        fail("it has no free connection");
+        if (++refusalCount > replicas.listServing().size()) {
+          listener.accept(replica.getId(), new ChangeStreamResponse.Failed(TOO_MANY_STREAMS));
+        }
       } else if (attempt == this && !(response instanceof ChangeStreamResponse.Heartbeat)) {
+        refusalCount = 0;
         listener.accept(replica.getId(), response);
       }
     }

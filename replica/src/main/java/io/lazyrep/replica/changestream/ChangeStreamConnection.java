@@ -35,12 +35,20 @@ public final class ChangeStreamConnection
   private final Reactor reactor;
   private final Executor workers;
   private final List<String> certifierIds;
+  private final Semaphore permits;
   private final Semaphore window = new Semaphore(ChangeStreamRequest.WINDOW_BYTES);
   private final CompletableFuture<Void> closure = new CompletableFuture<>();
 
-  /** {@code workers} must have a thread for each task. */
+  /**
+   * {@code workers} must have a thread for each task. Each request takes one of {@code permits}.
+   */
   public ChangeStreamConnection(
-      ReplicaAgent agent, Reactor reactor, Executor workers, List<String> certifierIds) {
+      ReplicaAgent agent,
+      Reactor reactor,
+      Executor workers,
+      List<String> certifierIds,
+      Semaphore permits) {
+    this.permits = permits;
     this.agent = agent;
     this.reactor = reactor;
     this.workers = workers;
@@ -65,7 +73,11 @@ public final class ChangeStreamConnection
     if (request instanceof ChangeStreamRequest.Acknowledge acknowledgement) {
       window.release(acknowledgement.byteCount());
       return;
+    } else if (!permits.tryAcquire()) {
+      link.send(new ChangeStreamResponse.Full());
+      return;
     }
+    closure.thenRun(permits::release);
     CompletableFuture<ChangeSource> opening =
         CompletableFuture.completedFuture(agent)
             .thenComposeAsync(ChangeStreamConnection::openSource, agent.getScheduler());

@@ -63,6 +63,9 @@ final class TransactionDecoder {
 
   /** The deletions come first, so that the consumer's unique constraints hold after each change. */
   private void decodeRows(PublishedTable table, Step.Rows rows) throws InterruptedException {
+    if (table.source().hasFullIdentity() && !rows.updated().isEmpty()) {
+      throw new IllegalStateException("the log lacks the old rows of an update of " + rows.table());
+    }
     // As in PostgreSQL, a row without a replica identity cannot be named.
     boolean hasIdentity = table.keyFields().length > 0 || table.source().hasFullIdentity();
     List<RowImage> deleted = parseImages(table, hasIdentity ? rows.deleted() : List.of());

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.server;
 
+import io.lazyrep.core.changestream.ChangeStreamRequest;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.engine.postgres.config.PostgresSettings;
 import java.util.ArrayList;
@@ -219,6 +220,7 @@ final class ServerConfiguration {
         Integer.toString(
             clientConnections
                 + INTERNAL_CONNECTIONS
+                + ChangeStreamRequest.MAX_CONNECTIONS
                 + cluster.get(PostgresSettings.PREFETCH_CONNECTIONS)));
     parameters.put("shared_buffers", cluster.get(PostgresSettings.SHARED_BUFFERS_MB) + "MB");
 
