@@ -23,6 +23,12 @@ final class SlowReplicaDetector {
   /** A single pause, as for a garbage collection, leads to a shorter avoidance. */
   private static final long MIN_LASTING_AVOIDANCE_NANOS = 100_000_000;
 
+  /**
+   * Each fast ping shortens the avoidance by this part, so it grows only if more than one ping in 12
+   * is slow. On a saturated host, one in 100 is slow on every replica.
+   */
+  private static final int AVOIDANCE_DECAY_DIVISOR = 16;
+
   private final ReplicaConnection replica;
   private final Scheduler scheduler;
   private @Nullable Cancellable ping;
@@ -77,6 +83,8 @@ final class SlowReplicaDetector {
     if (roundTripNanos > limitNanos) {
       slowReplyNanos = nowNanos;
       avoidanceNanos = Math.min(MAX_AVOIDANCE_NANOS, 2 * Math.max(roundTripNanos, avoidanceNanos));
+    } else {
+      avoidanceNanos -= avoidanceNanos / AVOIDANCE_DECAY_DIVISOR;
     }
     timer = scheduler.schedule(PING_INTERVAL, this::continueProbing);
   }

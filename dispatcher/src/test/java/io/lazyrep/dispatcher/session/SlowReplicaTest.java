@@ -66,6 +66,20 @@ class SlowReplicaTest {
   }
 
   @Test
+  void returnsToAReplicaWhosePausesHaveBecomeRare() {
+    preferred.requestDelay = Duration.ofMillis(20);
+    runTransactions(500);
+    preferred.requestDelay = Duration.ZERO;
+    for (int count = 0; count < 5; count++) {
+      preferred.reactor.setPaused(true);
+      runTransactions(25);
+      preferred.reactor.setPaused(false);
+      runTransactions(700);
+    }
+    assertThat(countRunsOnPreferred(20)).isPositive();
+  }
+
+  @Test
   void resendsToAnIdleReplicaThatAppliesOnDemand() {
     for (FakeReplica standby : cluster.replicas.subList(1, 3)) {
       standby.holdApply();
