@@ -9,7 +9,6 @@ import io.lazyrep.core.certification.message.CertifierRequest;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.SkippedVersions;
-import io.lazyrep.core.certification.message.StreamResponse;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
@@ -106,7 +105,9 @@ public final class ReplicaAgent {
   private @Nullable StreamApplier applier;
   private Cancellable catchUp = () -> {};
   private long schemaVersion;
-  private long tickCount;
+  private Cancellable heartbeatTimer = () -> {};
+  private long ticksPerTimer;
+  private long ticksSinceDeferredHeartbeat;
   private boolean isHistoryVerified;
   private boolean isStopped;
 
@@ -154,7 +155,7 @@ public final class ReplicaAgent {
     certifier.setHistoryListener(this::onHistoryChange);
     reactor.serve(ReplicaRequest.PROTOCOL, () -> new DispatcherConnection(this));
     reactor.serve(ReplicaAdminRequest.PROTOCOL, () -> new AdminConnection(this));
-    reactor.scheduleRepeating(ReplicaResponse.HEARTBEAT_INTERVAL, this::onHeartbeatTimer);
+    scheduleHeartbeats(1);
     reactor.scheduleRepeating(OPERATOR_POLL_INTERVAL, engine::recheckCallFailure);
     rebuilder.findUnfinishedRebuild(
         cause -> cause.ifPresentOrElse(this::rebuildData, this::startEngine));
@@ -381,6 +382,19 @@ public final class ReplicaAgent {
     dispatchers.forEach(DispatcherConnection::failAll);
   }
 
+  private void scheduleHeartbeats(long newTicksPerTimer) {
+    if (newTicksPerTimer != ticksPerTimer) {
+      ticksPerTimer = newTicksPerTimer;
+      ticksSinceDeferredHeartbeat = 0;
+      heartbeatTimer.cancel();
+      heartbeatTimer =
+          reactor.scheduleRepeating(
+              ReplicaResponse.HEARTBEAT_INTERVAL.multipliedBy(ticksPerTimer),
+              this::onHeartbeatTimer);
+    }
+  }
+
+  /** It runs less often only while all links are deferred, and so have no attempt to check. */
   private void onHeartbeatTimer() {
     dispatchers.forEach(DispatcherConnection::checkSilence);
     dispatchers.forEach(DispatcherConnection::reportQueueWaits);
@@ -393,12 +407,15 @@ public final class ReplicaAgent {
       dispatchers.forEach(DispatcherConnection::failAll);
     }
     isLazy = pacing.isLazy() && applyLag.getDeferredNanos() > MIN_REPORTED_DEFERRAL.toNanos();
-    stallDetector.recordCheck(
-        appliedVersion.get(),
-        heldTables.isEmpty() && !applyLag.isDeferring() ? committedVersion : 0);
+    long targetVersion = heldTables.isEmpty() && !applyLag.isDeferring() ? committedVersion : 0;
+    for (int tick = 0; tick < ticksPerTimer; tick++) {
+      stallDetector.recordCheck(appliedVersion.get(), targetVersion);
+    }
     ReplicaResponse.Heartbeat heartbeat = findPeriodicHeartbeat();
     if (heartbeat != null) {
-      boolean includesDeferred = ++tickCount % TICKS_PER_DEFERRED_HEARTBEAT == 0;
+      ticksSinceDeferredHeartbeat += ticksPerTimer;
+      boolean includesDeferred = ticksSinceDeferredHeartbeat >= TICKS_PER_DEFERRED_HEARTBEAT;
+      ticksSinceDeferredHeartbeat = includesDeferred ? 0 : ticksSinceDeferredHeartbeat;
       for (DispatcherConnection dispatcher : dispatchers) {
         if (includesDeferred || !dispatcher.isDeferred()) {
           dispatcher.sendPeriodicHeartbeat(heartbeat);
@@ -409,8 +426,15 @@ public final class ReplicaAgent {
 
   /** Must follow each change of the links, or of their {@link ReplicaRequest.Defer}. */
   public void updateLaziness() {
-    pacing.setLinksDeferred(
-        !dispatchers.isEmpty() && dispatchers.stream().allMatch(DispatcherConnection::isDeferred));
+    boolean areLinksDeferred =
+        !dispatchers.isEmpty() && dispatchers.stream().allMatch(DispatcherConnection::isDeferred);
+    pacing.setLinksDeferred(areLinksDeferred);
+    if (areLinksDeferred != ticksPerTimer > 1) {
+      // The new timer starts a whole interval, which would be too long for some links.
+      ReplicaResponse.Heartbeat heartbeat = findPeriodicHeartbeat();
+      dispatchers.forEach(dispatcher -> dispatcher.sendHeartbeat(heartbeat));
+    }
+    scheduleHeartbeats(areLinksDeferred ? TICKS_PER_DEFERRED_HEARTBEAT : 1);
     advanceApply();
   }
 
@@ -437,8 +461,7 @@ public final class ReplicaAgent {
         certifier.getHistoryId(),
         appliedVersion.get(),
         queueLength,
-        applyLag.getDeferredNanos()
-            + (pacing.isIdle() ? StreamResponse.PROGRESS_INTERVAL.toNanos() : 0),
+        applyLag.getDeferredNanos() + pacing.getStreamDelayNanos(),
         isServing && engine.isFull(),
         oldestSnapshotVersion,
         images.hasOpenImage(),

@@ -32,6 +32,7 @@ final class FakeCertifier implements CertifierClient {
   private StreamListener listener;
   private int deliveredCount;
   boolean hasLeaderContact = true;
+  boolean isThrottled;
   Map<String, Long> counters = Map.of();
 
   FakeCertifier(Scheduler scheduler) {
@@ -67,6 +68,11 @@ final class FakeCertifier implements CertifierClient {
     return new Subscription() {
       @Override
       public void setDeferred(boolean deferred) {}
+
+      @Override
+      public void setThrottled(boolean throttled) {
+        isThrottled = throttled;
+      }
 
       @Override
       public void setPaused(boolean paused) {}

@@ -259,6 +259,7 @@ class ReplicaAgentTest {
     commitForMillis(3000);
     assertThat(engine.batchSizes.size()).isBetween(batchCount - 1, batchCount + 1);
     assertThat(heartbeats.size()).isBetween(heartbeatCount - 1, heartbeatCount + 1);
+    assertThat(certifier.isThrottled).isEqualTo(isDeferred);
   }
 
   @Test
@@ -275,7 +276,7 @@ class ReplicaAgentTest {
   void catchesUpAtOnceAfter(String event) {
     deferLink(true);
     commitForMillis(800);
-    assertThat(engine.position.version()).isEqualTo(1);
+    assertThat(engine.position.version()).isZero();
     switch (event) {
       case "attempt" -> startAttempt(1, 800);
       case "end of the deferral" -> link.send(new ReplicaRequest.Defer(false));
@@ -285,13 +286,15 @@ class ReplicaAgentTest {
     }
     network.runFor(Duration.ofMillis(10));
     assertThat(engine.position.version()).isGreaterThanOrEqualTo(800);
+    assertThat(certifier.isThrottled)
+        .isEqualTo(List.of("schema change", "snapshot").contains(event));
   }
 
   @Test
   void reportsADeferralAsDeliberateAndAStalledBatchAsLag() {
     deferLink(true);
     commitForMillis(900);
-    assertThat(getLastDelayMillis()).isBetween(800L, 920L);
+    assertThat(getLastDelayMillis()).isBetween(800L, 1000L);
     assertThat(metrics.get("lazyrep.replica.lag_versions").gauge().value()).isZero();
     assertThat(agent.getStatus().isUp()).isTrue();
     assertThat(agent.getStatus().detail()).startsWith("lazy");
@@ -302,7 +305,7 @@ class ReplicaAgentTest {
 
     engine.stallsApply = true;
     commitForMillis(9000);
-    assertThat(getLastDelayMillis()).isLessThan(5020L);
+    assertThat(getLastDelayMillis()).isLessThan(5100L);
     assertThat(metrics.get("lazyrep.replica.lag_versions").gauge().value()).isEqualTo(9000);
     commitForMillis(6100);
     assertThat(agent.getStatus().isUp()).isFalse();
@@ -315,7 +318,7 @@ class ReplicaAgentTest {
       IntStream.range(0, 40).forEach(index -> certifier.commit("seats", false));
       network.runFor(Duration.ofMillis(1));
     }
-    assertThat(engine.batchSizes.stream().skip(1).toList())
+    assertThat(engine.batchSizes)
         .hasSizeGreaterThanOrEqualTo(3)
         .allMatch(size -> size >= 22_400 && size <= 32_000);
   }

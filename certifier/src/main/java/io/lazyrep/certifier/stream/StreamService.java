@@ -111,7 +111,7 @@ public final class StreamService {
         StreamResponse.PROGRESS_INTERVAL,
         () -> {
           log.flush();
-          sessions.forEach(SubscriberSession::reportProgress);
+          sessions.forEach(SubscriberSession::onTick);
         });
     reactor.scheduleRepeating(MAINTENANCE_INTERVAL, this::inspectStore);
     reactor.scheduleRepeating(

@@ -48,6 +48,8 @@ final class SubscriberSession implements LinkHandler<StreamRequest, StreamRespon
   private @Nullable Subscription subscription;
   private StreamResponse.@Nullable Progress reportedProgress;
   private int idleTicks;
+  private long tickCount;
+  private boolean isThrottled;
 
   SubscriberSession(
       WritesetLog log,
@@ -75,6 +77,8 @@ final class SubscriberSession implements LinkHandler<StreamRequest, StreamRespon
       subscription = null;
     } else if (request instanceof StreamRequest.Defer defer && subscription != null) {
       subscription.isDeferred = defer.isDeferred();
+    } else if (request instanceof StreamRequest.Throttle throttle) {
+      isThrottled = throttle.isThrottled();
     } else if (request instanceof StreamRequest.Acknowledge acknowledgement
         && subscription != null) {
       subscription.unacknowledgedBytes -= acknowledgement.byteCount();
@@ -94,7 +98,14 @@ final class SubscriberSession implements LinkHandler<StreamRequest, StreamRespon
     sessions.remove(this);
   }
 
-  /** Called at each {@link StreamResponse#PROGRESS_INTERVAL}, and when leadership changes. */
+  /** Must be called at each {@link StreamResponse#PROGRESS_INTERVAL}. */
+  void onTick() {
+    if (++tickCount % StreamResponse.THROTTLE_FACTOR == 0 || !isThrottled) {
+      reportProgress();
+    }
+  }
+
+  /** Called at each progress interval, and when leadership changes. */
   void reportProgress() {
     if (link == null || !link.isWritable()) {
       return;

@@ -207,6 +207,33 @@ class CertifierScenarioTest {
   }
 
   @Test
+  void throttledStreamDeliversTenTimesPerSecondAndLeavesSilentSource() {
+    List<Long> deliveryTimes = new ArrayList<>();
+    RecordingSubscriber subscriber =
+        new RecordingSubscriber(
+            LogPosition.START, writeset -> deliveryTimes.add(network.getNanoTime() / 10_000_000));
+    var subscription = certifiers.createClient("replica").subscribe(LogPosition.START, subscriber);
+    subscription.setDeferred(true);
+    subscription.setThrottled(true);
+    network.runFor(Duration.ofSeconds(20));
+    deliveryTimes.clear();
+    for (int count = 0; count < 200; count++) {
+      submit(10, List.of(), List.of(), verdict -> {});
+      network.runFor(Duration.ofMillis(10));
+    }
+    assertThat(deliveryTimes.stream().distinct().count()).isBetween(19L, 25L);
+
+    network.blockLink("certifier-1", "replica");
+    commit(1, 10);
+    certifiers.waitUntil(
+        () -> subscriber.position.version() == committedVersion, Duration.ofMillis(500));
+    subscription.setThrottled(false);
+    commit(2, 10);
+    certifiers.waitUntil(
+        () -> subscriber.position.version() == committedVersion, Duration.ofMillis(100));
+  }
+
+  @Test
   void pausedSubscriberReceivesBoundedBytes() {
     RecordingSubscriber subscriber = new RecordingSubscriber(LogPosition.START, writeset -> {});
     var subscription = client.subscribe(LogPosition.START, subscriber);

@@ -24,8 +24,8 @@ final class SlowReplicaDetector {
   private static final long MIN_LASTING_AVOIDANCE_NANOS = 100_000_000;
 
   /**
-   * Each fast ping shortens the avoidance by this part, so it grows only if more than one ping in 12
-   * is slow. On a saturated host, one in 100 is slow on every replica.
+   * Each fast ping shortens the avoidance by this part, so it grows only if more than one ping in
+   * 12 is slow. On a saturated host, one in 100 is slow on every replica.
    */
   private static final int AVOIDANCE_DECAY_DIVISOR = 16;
 

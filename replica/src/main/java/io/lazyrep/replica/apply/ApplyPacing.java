@@ -1,6 +1,7 @@
 package io.lazyrep.replica.apply;
 
 import io.lazyrep.core.Hashing;
+import io.lazyrep.core.certification.message.StreamResponse;
 import io.lazyrep.core.runtime.Scheduler;
 import java.time.Duration;
 
@@ -34,9 +35,6 @@ public final class ApplyPacing {
   private static final int MIN_LAZY_PERCENT = 70;
 
   private static final long OBSERVATION_NANOS = Duration.ofSeconds(10).toNanos();
-
-  /** At a lower rate of writesets, a lazy replica would save almost nothing. */
-  private static final int MIN_LAZY_WRITESETS = 16;
 
   /** A batch is due {@code intervalNanos} after the start of the last one, or once it is full. */
   record Limits(long intervalNanos, int writesetCount, int byteCount) {}
@@ -73,8 +71,14 @@ public final class ApplyPacing {
   }
 
   /** Whether it has had no transaction recently, which also defers the stream. */
-  public boolean isIdle() {
+  boolean isIdle() {
     return scheduler.getNanoTime() - lastTransactionNanos > IDLE_AFTER_NANOS;
+  }
+
+  /** The time by which {@link StreamApplier#updateSubscription} may delay the stream. */
+  public long getStreamDelayNanos() {
+    long intervalNanos = StreamResponse.PROGRESS_INTERVAL.toNanos();
+    return isLazy() ? StreamResponse.THROTTLE_FACTOR * intervalNanos : isIdle() ? intervalNanos : 0;
   }
 
   void recordBatch(long durationNanos) {
@@ -92,11 +96,14 @@ public final class ApplyPacing {
             Math.min(MAX_ACTIVE_INTERVAL_NANOS, INTERVAL_PER_DURATION * durationNanos));
   }
 
-  /** Returns the limits of a queue of {@code queuedCount} writesets that nothing waits for. */
-  Limits getLimits(int queuedCount) {
+  /**
+   * Returns the limits of a queue that no transaction waits for. One that {@code isUrgent} is never
+   * lazy.
+   */
+  Limits getLimits(boolean isUrgent) {
     if (!isIdle()) {
       return new Limits(activeIntervalNanos, CATCH_UP.writesetCount(), CATCH_UP.byteCount());
     }
-    return isLazy() && queuedCount >= MIN_LAZY_WRITESETS ? lazyLimits : IDLE;
+    return isLazy() && !isUrgent ? lazyLimits : IDLE;
   }
 }

@@ -300,10 +300,12 @@ public final class StreamApplier implements CertifierClient.StreamListener {
   /** Defers the stream while nothing needs it, and pauses it while the queue is full. */
   public void updateSubscription() {
     if (subscription != null) {
-      subscription.setDeferred(
+      boolean isDeferred =
           pacing.isIdle()
               && !engine.hasPendingCommits()
-              && !appliedVersion.hasWaiterUpTo(Long.MAX_VALUE));
+              && !appliedVersion.hasWaiterUpTo(Long.MAX_VALUE);
+      subscription.setDeferred(isDeferred);
+      subscription.setThrottled(isDeferred && pacing.isLazy());
     }
     if (subscription != null && isStreamPaused != queuedBytes > MAX_QUEUED_BYTES) {
       isStreamPaused = !isStreamPaused;
@@ -340,7 +342,7 @@ public final class StreamApplier implements CertifierClient.StreamListener {
         || !snapshotRequests.isEmpty()) {
       return ApplyPacing.CATCH_UP;
     }
-    return pacing.getLimits(urgentVersion > startedVersion ? 0 : queue.size());
+    return pacing.getLimits(urgentVersion > startedVersion);
   }
 
   /** A replica with a backlog uses no smaller batches than one that a transaction waits for. */

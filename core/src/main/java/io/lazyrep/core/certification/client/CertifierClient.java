@@ -49,6 +49,9 @@ public interface CertifierClient extends AutoCloseable {
 
     /** While deferred, writesets may arrive one progress interval later, in fewer messages. */
     void setDeferred(boolean deferred);
+
+    /** While throttled, the progress interval is longer, and so is the wait for a failed source. */
+    void setThrottled(boolean throttled);
   }
 
   /** Receives committed writesets in version order. */

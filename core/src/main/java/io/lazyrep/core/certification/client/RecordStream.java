@@ -72,6 +72,9 @@ public final class RecordStream implements CertifierClient.Subscription {
     public void onOpen(Link<StreamRequest> openedLink) {
       link = openedLink;
       lastMessageTick = tick;
+      if (isThrottled) {
+        send(new StreamRequest.Throttle(true));
+      }
     }
 
     @Override
@@ -118,6 +121,7 @@ public final class RecordStream implements CertifierClient.Subscription {
 
   private final List<Source> sources = new ArrayList<>();
   private final List<Cancellable> resources = new ArrayList<>();
+  private final Reactor reactor;
   private final boolean notificationsOnly;
   private final StreamOffload offload;
   private final Listener listener;
@@ -127,8 +131,11 @@ public final class RecordStream implements CertifierClient.Subscription {
   private int unacknowledgedBytes;
   private long tick;
   private int stalledTicks;
+  private boolean isCancelled;
   private boolean isPaused;
   private boolean isDeferred;
+  private boolean isThrottled;
+  private Cancellable tickTimer;
 
   public RecordStream(
       Reactor reactor,
@@ -146,6 +153,7 @@ public final class RecordStream implements CertifierClient.Subscription {
       boolean notificationsOnly,
       StreamOffload offload,
       Listener listener) {
+    this.reactor = reactor;
     this.offload = offload;
     this.cursor = cursor;
     this.notificationsOnly = notificationsOnly;
@@ -155,7 +163,7 @@ public final class RecordStream implements CertifierClient.Subscription {
       sources.add(node);
       resources.add(reactor.connect(StreamRequest.PROTOCOL, nodeId, node));
     }
-    resources.add(reactor.scheduleRepeating(StreamResponse.PROGRESS_INTERVAL, this::onTick));
+    tickTimer = reactor.scheduleRepeating(StreamResponse.PROGRESS_INTERVAL, this::onTick);
   }
 
   /** Continues at {@code newCursor}. */
@@ -179,7 +187,7 @@ public final class RecordStream implements CertifierClient.Subscription {
     stalledTicks = 0;
     for (LogRecord record : message.records()) {
       unacknowledgedBytes += record.payload().length;
-      offload.addBytes(record.payload().length);
+      offload.addBytes(record.payload().length / getIntervalFactor());
     }
     listener.onRecords(message.records());
     acknowledgeBytes();
@@ -283,6 +291,22 @@ public final class RecordStream implements CertifierClient.Subscription {
   }
 
   @Override
+  public void setThrottled(boolean throttled) {
+    if (throttled != isThrottled && !isCancelled) {
+      isThrottled = throttled;
+      sources.forEach(node -> node.send(new StreamRequest.Throttle(throttled)));
+      tickTimer.cancel();
+      tickTimer =
+          reactor.scheduleRepeating(
+              StreamResponse.PROGRESS_INTERVAL.multipliedBy(getIntervalFactor()), this::onTick);
+    }
+  }
+
+  private int getIntervalFactor() {
+    return isThrottled ? StreamResponse.THROTTLE_FACTOR : 1;
+  }
+
+  @Override
   public void setPaused(boolean paused) {
     isPaused = paused;
     acknowledgeBytes();
@@ -290,6 +314,8 @@ public final class RecordStream implements CertifierClient.Subscription {
 
   @Override
   public void cancel() {
+    isCancelled = true;
+    tickTimer.cancel();
     resources.forEach(Cancellable::cancel);
   }
 }

@@ -140,6 +140,11 @@ final class WritesetStream implements CertifierClient.Subscription, RecordStream
   }
 
   @Override
+  public void setThrottled(boolean throttled) {
+    records.setThrottled(throttled);
+  }
+
+  @Override
   public void cancel() {
     isCancelled = true;
     barrierRequest.cancel();

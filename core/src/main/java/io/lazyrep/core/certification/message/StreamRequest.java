@@ -19,6 +19,9 @@ public sealed interface StreamRequest {
    */
   record Defer(boolean isDeferred) implements StreamRequest {}
 
+  /** Lengthens the progress interval of this connection, with or without a subscription. */
+  record Throttle(boolean isThrottled) implements StreamRequest {}
+
   record Unsubscribe() implements StreamRequest {}
 
   /** The subscriber has consumed {@code byteCount} more payload bytes. */

@@ -9,6 +9,9 @@ public sealed interface StreamResponse {
   /** The interval of {@link Progress} while the source's version or a subscription advances. */
   Duration PROGRESS_INTERVAL = Duration.ofMillis(20);
 
+  /** After a {@link StreamRequest.Throttle}, both intervals are this many times as long. */
+  int THROTTLE_FACTOR = 5;
+
   /** The longest interval between two messages on a connection. */
   Duration IDLE_INTERVAL = Duration.ofMillis(500);
 

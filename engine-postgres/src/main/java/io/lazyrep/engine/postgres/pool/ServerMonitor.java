@@ -26,6 +26,9 @@ public final class ServerMonitor {
 
   private static final Duration TIMEOUT_STEP = Duration.ofMillis(250);
 
+  /** Probes are skipped while nothing reads {@link #isResponsive}, as on a lazy replica. */
+  private static final int MAX_SKIPPED_PROBES = 7;
+
   private static final long PROBES_PER_SLEEP_CHECK = 20;
 
   /**
@@ -49,6 +52,7 @@ public final class ServerMonitor {
   private final Consumer<Throwable> failureHandler;
 
   private CompletableFuture<?> lastProbe = CompletableFuture.completedFuture(null);
+  private int skippableProbeCount;
   private long probeCount;
   private long missedProbeCount;
   private String prolongedSleeps = "";
@@ -209,6 +213,7 @@ public final class ServerMonitor {
 
   /** False while a probe has been unanswered for a whole interval. */
   public boolean isResponsive() {
+    skippableProbeCount = 0;
     return missedProbeCount == 0 || lastProbe.isDone();
   }
 
@@ -217,7 +222,10 @@ public final class ServerMonitor {
   }
 
   private void probe() {
-    if (lastProbe.isDone()) {
+    if (lastProbe.isDone() && skippableProbeCount > 0) {
+      skippableProbeCount--;
+    } else if (lastProbe.isDone()) {
+      skippableProbeCount = MAX_SKIPPED_PROBES;
       missedProbeCount = 0;
       lastProbe =
           ++probeCount % PROBES_PER_SLEEP_CHECK == 0
