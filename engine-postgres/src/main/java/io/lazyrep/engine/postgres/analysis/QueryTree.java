@@ -116,6 +116,8 @@ final class QueryTree {
   /** Whether it has one of {@link #UNSTABLE_NODES} or a system column. */
   boolean hasUnstableNode;
 
+  boolean hasSystemColumn;
+
   /** Whether the last {@code commandType} field was that of a SELECT. */
   private boolean isInSelect;
 
@@ -159,7 +161,10 @@ final class QueryTree {
       case ":strength" -> lockStrengths.add(value);
       case ":limitOffset" -> mayOmitRows |= !value.equals("<>");
       case ":limitOption" -> mayOmitRows |= value.equals(WITH_TIES_OPTION);
-      case ":varattno" -> hasUnstableNode |= value.startsWith("-");
+      case ":varattno" -> {
+        hasSystemColumn |= value.startsWith("-");
+        hasUnstableNode |= hasSystemColumn;
+      }
       case ":rtekind" -> rangeTableEntryCount += value.equals(GROUP_ENTRY_KIND) ? 0 : 1;
       case ":commandType" -> {
         queryCount++;

@@ -7,6 +7,7 @@ import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.Token;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * @param extendsResult whether it adds a last column to the client's own result. That column is
  *     hexadecimal text, which is the same in both result formats.
  * @param identityInsertion present if the statement can take a planned identity value
+ * @param isPlanIndependent whether it has no join, subquery or {@code ON CONFLICT}, so that no plan
+ *     can make it write other rows
+ * @param readsBackendState whether it can read a setting or a system column
  */
 public record ReturningClause(
     long tableOid,
@@ -29,7 +33,12 @@ public record ReturningClause(
     String text,
     boolean extendsResult,
     @Nullable SequenceDraw draw,
-    @Nullable IdentityInsertion identityInsertion) {
+    @Nullable IdentityInsertion identityInsertion,
+    boolean isPlanIndependent,
+    boolean readsBackendState) {
+  /** The OIDs of current_setting and pg_show_all_settings, which no release changes. */
+  private static final Set<Long> SETTING_FUNCTIONS = Set.of(2077L, 3294L, 2084L);
+
   /** What the statement does to each row that it returns. */
   public enum Effect {
     INSERT,
@@ -63,7 +72,16 @@ public record ReturningClause(
           case DELETE -> Effect.DELETE;
         };
     return new ReturningClause(
-        table.oid(), effect, text, statement.hasResult(), tree.draw, identity);
+        table.oid(),
+        effect,
+        text,
+        statement.hasResult(),
+        tree.draw,
+        identity,
+        tree.queryCount == 1
+            && !tree.hasOnConflict
+            && (effect == Effect.INSERT || tree.rangeTableEntryCount == 1),
+        tree.hasSystemColumn || !Collections.disjoint(tree.functions, SETTING_FUNCTIONS));
   }
 
   /** Like {@link #create}, for a {@link LockingSelect}. */
@@ -72,7 +90,7 @@ public record ReturningClause(
     // ORDER BY prefers an output column to a column of the table with the same name.
     String text = formatLastColumn(formatImage(alias, table)) + " AS \"lazyrep:image\" ";
     return canReturnImages(table)
-        ? new ReturningClause(table.oid(), effect, text, true, null, null)
+        ? new ReturningClause(table.oid(), effect, text, true, null, null, false, true)
         : null;
   }
 
@@ -93,7 +111,15 @@ public record ReturningClause(
   public ReturningClause withPlannedIdentity() {
     long sequenceOid = Objects.requireNonNull(identityInsertion).sequenceOid();
     SequenceDraw planned = new SequenceDraw(SequenceDraw.Kind.PLANNED_IDENTITY, sequenceOid);
-    return new ReturningClause(tableOid, effect, text, extendsResult, planned, identityInsertion);
+    return new ReturningClause(
+        tableOid,
+        effect,
+        text,
+        extendsResult,
+        planned,
+        identityInsertion,
+        isPlanIndependent,
+        readsBackendState);
   }
 
   /** Whether the statement locks the rows and does not write them. */

@@ -14,8 +14,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run of one statement whose result and writes depend only on its inputs and on the rows that it
- * sees, and which a rollback undoes completely.
+ * A run of one statement that a rollback undoes completely, and that can observe nothing of its
+ * backend but the start time of its transaction.
  *
  * @param writtenTable the root name of the table that it writes, or null for a read
  */
@@ -68,7 +68,7 @@ record ShareableRun(
     return clause != null
         && !clause.isLock()
         && (rowLimit == 0 || !clause.extendsResult())
-        && facts.analysis().isRepeatable()
+        && !clause.readsBackendState()
         && facts.analysis().isDiscardable()
         && !services.getDatabase().getCatalog().hasDeferrableTriggers();
   }
@@ -77,12 +77,15 @@ record ShareableRun(
     return writtenTable != null;
   }
 
-  /**
-   * Whether a second execution on the same rows writes the same. With a join or a subquery, that
-   * can depend on the plan.
-   */
+  /** Whether a second execution on the same rows writes the same. */
   boolean canBeRepeated() {
-    return !isWrite() || facts.analysis().checks() != null;
+    ReturningClause clause = facts.returningClause();
+    return facts.analysis().isRepeatable() && (clause == null || clause.isPlanIndependent());
+  }
+
+  /** Whether the shared transaction block must begin after its arrival, as for {@code now()}. */
+  boolean needsNewSnapshot() {
+    return !facts.analysis().isGroupable();
   }
 
   /** Whether its outcome can depend on the rows that {@code earlier} has written. */

@@ -12,6 +12,7 @@ import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.engine.postgres.server.ReloadMonitor;
 import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.engine.postgres.transaction.OperationWriter;
+import io.lazyrep.engine.postgres.transaction.SettingTracker;
 import io.lazyrep.engine.postgres.transaction.SnapshotGuard;
 import io.lazyrep.engine.postgres.transaction.TransactionServices;
 import io.netty.buffer.ByteBuf;
@@ -398,10 +399,10 @@ final class SharedBackend implements Borrower {
     return false;
   }
 
-  /** A shareable statement reads no setting by its name. */
+  /** A constraint can read one. All sessions of a lane have defined the same. */
   @Override
   public boolean acceptsCustomSetting(String name) {
-    return true;
+    return SettingTracker.hasDefined(waiting.get(0).getStart().state(), name);
   }
 
   boolean isIdle() {

@@ -154,7 +154,7 @@ public final class SharedTransaction {
   /** Returns null, and informs the predictor, if {@code run} needs a backend of its own. */
   private @Nullable ShareableRun classifyLaterRun(Run run) {
     ShareableRun next = ShareableRun.classify(run, start, getContext(), services);
-    if (next != null && canShare(next) && history.hasCapacity(next)) {
+    if (next != null && canShare(next) && !next.needsNewSnapshot() && history.hasCapacity(next)) {
       return next;
     }
     shape.recordFallback(
@@ -199,6 +199,10 @@ public final class SharedTransaction {
             : history.listRepeatedRuns(statement);
     executor.writeRun(repeatedRuns, statement.run());
     return statement.isWrite() || !repeatedRuns.isEmpty();
+  }
+
+  boolean needsNewSnapshot() {
+    return statement.needsNewSnapshot();
   }
 
   boolean hasError() {

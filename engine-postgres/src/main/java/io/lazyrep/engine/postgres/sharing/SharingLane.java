@@ -77,7 +77,8 @@ final class SharingLane {
   private void assignFirstRuns() {
     List<SharedTransaction> transactions = waiting;
     waiting = new ArrayList<>();
-    SharedBackend reused = findBackend();
+    SharedBackend reused =
+        findBackend(transactions.stream().noneMatch(SharedTransaction::needsNewSnapshot));
     SharedBackend selected = reused != null ? reused : new SharedBackend(sharing, this);
     backends.remove(selected);
     backends.add(selected);
@@ -93,10 +94,10 @@ final class SharingLane {
   }
 
   /** Prefers a snapshot that exists, and then the backend whose caches are the warmest. */
-  private @Nullable SharedBackend findBackend() {
+  private @Nullable SharedBackend findBackend(boolean canJoinSnapshot) {
     SharedBackend spare = null;
     for (SharedBackend backend : backends) {
-      if (backend.isIdle() && backend.hasCurrentSnapshot()) {
+      if (canJoinSnapshot && backend.isIdle() && backend.hasCurrentSnapshot()) {
         return backend;
       } else if (backend.isSpare()
           && (spare == null || backend.getStateChangeNanos() - spare.getStateChangeNanos() > 0)) {

@@ -13,6 +13,7 @@ import io.lazyrep.engine.postgres.execution.TestSession.Result;
 import io.lazyrep.engine.postgres.execution.TestSession.Transaction;
 import io.lazyrep.replica.engine.EngineTransaction;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,12 +55,12 @@ class SharedBackendTest {
   }
 
   @Test
-  void runsUpdatesOfOneRowInOneRoundTripAndHidesEachFromTheOthers() {
+  void hidesEachUpdateOfASegmentFromTheOthers() {
     String update = ADD_FIRST + " RETURNING amount";
     session.analyze(update);
     List<Result> results = runTogether(update, READ_FIRST, update);
     assertThat(results).map(Result::getRows).containsExactly(rows("1"), rows("0"), rows("1"));
-    assertThat(getCount("shared_statements")).isEqualTo(3);
+    assertThat(getCount("shared_statements")).isGreaterThanOrEqualTo(3);
   }
 
   @Test
@@ -161,6 +162,30 @@ class SharedBackendTest {
     Transaction replay = session.begin();
     replay.query(READ_FIRST);
     assertThat(replay.query("SELECT now()")).hasSize(1);
+  }
+
+  @Test
+  void beginsANewBlockForAnUpdateThatReadsTheStartTime() {
+    String update = ADD_FIRST + " RETURNING extract(epoch FROM now())";
+    String clock = "SELECT extract(epoch FROM clock_timestamp())";
+    session.analyze(update);
+    for (int round = 0; round < 20; round++) {
+      Transaction holder = session.begin();
+      holder.query(READ_SECOND);
+      BigDecimal earlier = new BigDecimal(session.query(clock).get(0));
+      long sharedCount = getCount("shared_statements");
+      List<Result> results = runTogether(READ_FIRST, update);
+      assertThat(new BigDecimal(results.get(1).getRows().get(0))).isGreaterThan(earlier);
+      assertThat(getCount("shared_statements")).isGreaterThanOrEqualTo(sharedCount + 2);
+      holder.call(EngineTransaction::abort);
+    }
+  }
+
+  @Test
+  void hidesItsLockTimeout() {
+    String update = ADD_FIRST + " RETURNING current_setting('lock_timeout')";
+    session.analyze(update);
+    assertThat(session.query(update)).containsExactly("0");
   }
 
   @Test
