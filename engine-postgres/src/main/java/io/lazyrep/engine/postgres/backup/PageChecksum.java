@@ -2,10 +2,17 @@ package io.lazyrep.engine.postgres.backup;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.IntBuffer;
+import java.util.Arrays;
 
 /** The checksum in the header of a PostgreSQL page, whose constants are part of the file format. */
 final class PageChecksum {
   private static final int CHECKSUM_OFFSET = 8;
+
+  /** Clears the checksum in its word. */
+  private static final int OTHER_HALF_MASK =
+      ByteOrder.nativeOrder() == ByteOrder.LITTLE_ENDIAN ? 0xffff0000 : 0x0000ffff;
+
   private static final int FNV_PRIME = 16777619;
   private static final int FINAL_ROUND_COUNT = 2;
   private static final int[] LANE_SEEDS = {
@@ -19,24 +26,34 @@ final class PageChecksum {
 
   /** {@code pageNumber} counts from the start of the relation, not of its segment file. */
   static boolean isValid(byte[] page, long pageNumber) {
-    int roundBytes = LANE_SEEDS.length * Integer.BYTES;
-    ByteBuffer input =
-        ByteBuffer.allocate(page.length + FINAL_ROUND_COUNT * roundBytes)
-            .order(ByteOrder.nativeOrder())
-            .put(0, page);
+    ByteBuffer input = ByteBuffer.wrap(page).order(ByteOrder.nativeOrder());
     int storedChecksum = input.getChar(CHECKSUM_OFFSET);
-    input.putShort(CHECKSUM_OFFSET, (short) 0);
     int[] lanes = LANE_SEEDS.clone();
-    while (input.hasRemaining()) {
-      for (int index = 0; index < lanes.length; index++) {
-        int mixed = lanes[index] ^ input.getInt();
-        lanes[index] = (mixed * FNV_PRIME) ^ (mixed >>> 17);
-      }
+    // The compiler vectorizes the rounds only for arrays with equal indexes.
+    int[] words = new int[lanes.length];
+    IntBuffer rounds = input.asIntBuffer();
+    rounds.get(words);
+    words[CHECKSUM_OFFSET / Integer.BYTES] &= OTHER_HALF_MASK;
+    mixRound(lanes, words);
+    while (rounds.hasRemaining()) {
+      rounds.get(words);
+      mixRound(lanes, words);
+    }
+    Arrays.fill(words, 0);
+    for (int round = 0; round < FINAL_ROUND_COUNT; round++) {
+      mixRound(lanes, words);
     }
     int hash = (int) pageNumber;
     for (int lane : lanes) {
       hash ^= lane;
     }
     return storedChecksum == Integer.remainderUnsigned(hash, 65535) + 1;
+  }
+
+  private static void mixRound(int[] lanes, int[] words) {
+    for (int index = 0; index < lanes.length; index++) {
+      int mixed = lanes[index] ^ words[index];
+      lanes[index] = (mixed * FNV_PRIME) ^ (mixed >>> 17);
+    }
   }
 }
