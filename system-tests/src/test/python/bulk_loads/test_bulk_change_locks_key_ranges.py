@@ -10,6 +10,7 @@ import contextlib
 import pytest
 
 from support.home import wait_for_lease_release
+from support.known_issues import known_issue
 from support.replicas import check_replicas, connect_to_server, execute_on_server
 from support.sql import execute, try_execute
 from support.waiting import wait_for_result
@@ -88,3 +89,20 @@ def test_old_snapshot_conflicts_only_inside_the_range(cluster):
 def test_ignored_ranges_lose_updates(cluster):
     assert not any(write_during_commit(cluster).values())
     check_replicas(cluster, f"SELECT max(price) FROM seats WHERE {BULK_ROWS}", [(10,)])
+
+
+@known_issue(r"SQLSTATE of the bulk change: 40001")
+@pytest.mark.cluster(dispatchers=1, settings=SETTINGS)
+def test_old_snapshot_passes_beside_scattered_keys(cluster):
+    """The keys of UUIDs have no order, so the ranges of any 4,000 rows cover almost all others."""
+    cluster.execute("""CREATE TABLE fans (id uuid PRIMARY KEY, batch int, score int);
+        INSERT INTO fans SELECT md5(number::text)::uuid, number / 200, 0 FROM generate_series(0, 7999) number""")
+    wait_for_lease_release(cluster)
+    bulk, writer = cluster.connect(replica=1), cluster.connect(replica=2)
+    execute(bulk, "BEGIN; UPDATE fans SET score = 1 WHERE batch >= 20")
+    # A replay on a new snapshot could not repeat this result.
+    execute(bulk, "SELECT sum(score) FROM fans")
+    for batch in range(20):
+        execute(writer, "UPDATE fans SET score = 2 WHERE batch = %s", (batch,))
+    sqlstate = try_execute(bulk, "COMMIT")[1]
+    assert sqlstate is None, f"SQLSTATE of the bulk change: {sqlstate}"
