@@ -1,0 +1,90 @@
+# Shared backends
+
+## Problem
+
+Executing backends took 128 µs per on-sale transaction, and agents 91. Updates and interactive transactions are a quarter of the
+mix, but caused most of the 0.69 round trips per transaction. At 32 cores a statement spent 6.5 ms at its replica.
+
+A script sent the on-sale's statements to a plain PostgreSQL 15 and read the backends' CPU time. It paused for 0.3 ms after each
+round trip, on a busy machine. µs per transaction, three runs:
+
+| | one backend | 24 backends in turn |
+|---|---|---|
+| An empty round trip | 32, 32, 40 | 48, 53, 59 |
+| `BEGIN`, `UPDATE … RETURNING`, `ROLLBACK` | 182, 140, 200 | 433, 267, 284 |
+| The same, four in a round trip | 93, 76, 91 | 136, 116, 123 |
+| A `SELECT` that computes the new rows | 158, 137, 144 | 304, 210, 227 |
+| The same, four in a round trip | 51, 65, 63 | 90, 79, 80 |
+| `pay`, in four round trips | 694, 673, 697 | 1,142, 927, 804 |
+| `pay` as three `SELECT`s, four in each round trip | 156, 163, 167 | 210, 211, 184 |
+| `order_receipt`, in three round trips | 274, 313, 313 | 515, 393, 376 |
+| The same, four in each of two round trips | 67, 73, 75 | 101, 96, 86 |
+
+I had expected the write and its rollback to dominate. They cost about 25 µs. A backend that wakes with cold caches costs 100 to 200.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Groups of autocommit updates only | It leaves the interactive transactions, which cost three times as much. |
+| Later statements on the newest snapshot, validated by scope versions | The largest groups. But a failed validation needs the old snapshot, or it aborts transactions that only read. Not built. |
+| Writes rewritten as queries | A query lacks assignment casts, constraints, privileges and the limits of indexes. Not built, for 25 µs per write. |
+| A `ROLLBACK` that waits for the next borrower | [Tried before](postgres-write-path.md#deferred-rollback): 4%. |
+| **Many transactions on one open snapshot, with real writes behind a savepoint** | Chosen. The server checks everything, and the snapshot can be exported. |
+
+Transactions that start together get their replies together, and so tend to send their next statements together.
+
+## Invariants
+
+| invariant | injected fault | caught as |
+|---|---|---|
+| The backend returns to its savepoint after each write, and at the end of each segment. | `SKIP_SHARED_ROLLBACK` | A dirty read |
+| A statement follows a repetition of each earlier write that it can depend on, and of those that these depend on. | `SKIP_REPEATED_WRITES` | A missed own write |
+| A transaction that leaves the shared backend keeps its snapshot. | `SKIP_SNAPSHOT_IMPORT` | A changed snapshot |
+| A transaction joins a snapshot only while no later version has been applied. | `JOIN_OLD_SNAPSHOT` | A stale read |
+
+A repetition writes the same rows, because the snapshot is the same and the statement has no join or subquery. It fails if the applier
+has changed such a row, and certification would then refuse the writeset anyway. No error is reported from a shared backend, so
+messages, timeouts and lock waits are those of the old path. `SharedBackendDifferentialTest` compares a random schedule of both paths.
+
+Three things differ from a backend of one's own:
+
+- **Locks.** A shared writer holds none between its statements, like a writer on another replica. The home, however, relies on the
+  native locks of its replica's other transactions: drains skip them. So a leased run waits until all have imported their snapshots.
+- **Schema changes.** The applier no longer aborts an idle reader. After a schema change the repetition compares the results.
+  Making all transactions import first was rejected: new backends wait for the change, so unrelated transactions would be aborted.
+- **The start time.** After an import, `now()` would be later than the snapshot, which is [a known bug](bug-now-follows-first-read.md),
+  and no command can set it. So the transaction moves, as one with an early snapshot does, and a predictor makes that rare.
+
+A repetition can wait for a lock that it should have held. Its first limit was a timeout of 1 s, during which the holder could wait
+for the import at home. Now the agent asks the server for blockers every 50 ms.
+
+## Results
+
+Ten cores, scale 50, 160 connections in a closed loop, `--open-holds 2000`. A switch alternated in one warm cluster, in windows
+of 4 s. CPU is in µs per transaction of the mix. All checks passed.
+
+| 2 replicas, before the row cache | executing backends | agents | all processes | per second | update p99, ms |
+|---|---|---|---|---|---|
+| Off | 134, 134, 129 | 65, 61, 57 | 490, 453, 425 | 16,177, 17,363, 18,364 | 47, 43, 41 |
+| **On** | 67, 66, 68 | 44, 44, 46 | 346, 335, 347 | 21,719, 22,142, 21,306 | 34, 35, 34 |
+| On, round trips 0.4 ms apart | 73, 65, 65 | 52, 48, 43 | 383, 341, 324 | 19,961, 21,988, 22,724 | 36, 33, 31 |
+| On, 1 ms apart | 69, 63, 65 | 52, 45, 44 | 380, 334, 328 | 19,823, 21,776, 21,804 | 37, 35, 33 |
+
+| 4 replicas, with the row cache | executing backends | agents | all processes | per second | update p99, ms |
+|---|---|---|---|---|---|
+| Off | 120, 109, 113 | 85, 68, 68 | 481, 419, 437 | 17,552, 19,629, 18,727 | 47, 46, 45 |
+| **On** | 63, 59, 60 | 63, 53, 57 | 376, 350, 363 | 21,662, 23,142, 22,466 | 39, 38, 37 |
+| On, 0.6 ms apart | 55, 56, 60 | 61, 54, 61 | 344, 349, 386 | 23,950, 23,199, 21,167 | 38, 36, 43 |
+
+A round trip had 7 statements in the first series, and 3.2 in the second. Fewer than one transaction in 2,000 imported its snapshot.
+Pacing saves at most 4 µs and adds a wait to each statement, so it was left out.
+
+## What remains
+
+- **The condition of the capture trigger** costs 15 µs of the 80 of a shared `UPDATE`. The server parses it for each statement, and finds
+  `lazyrep_current_setting` by comparing its name with 2,000 built-in ones, because only an original object id has an index. With the
+  original function an update took 71 µs, and with a PL/pgSQL wrapper 72, which however adds 5 µs to an unshared one. The originals
+  are replaced, and users' objects refer to their ids. Either saves about 1% of a transaction, so neither was built.
+- The agent's profile is flat: system calls and wake-ups take a quarter, and building writesets 16%, in which no method has 2%.
+- An interactive transaction with `now()`, a sequence or a savepoint is never shared.
