@@ -177,6 +177,9 @@ class RowCacheDifferentialTest {
             | INSERT INTO t SELECT 1, n, 'd' FROM generate_series(511, 520) n
           INSERT INTO t SELECT n % 3, n, 'c' FROM generate_series(3, 600) n \
             | DELETE FROM t WHERE id > 1
+          UPDATE t SET value = 'c'; INSERT INTO t SELECT 7, n, repeat('d', 200) \
+            FROM generate_series(1, 40000) n; INSERT INTO t VALUES (8, 1, 'e') \
+            | UPDATE t SET value = repeat('f', 200)
           """)
   void aChangeOfPrivilegesOrDefinitionsTakesEffect(String change, String write) throws IOException {
     WireSessionPair owner = createSmallTable();

@@ -2,6 +2,11 @@ package io.lazyrep.system.backups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.LongSupplier;
+import io.lazyrep.system.support.NodeMetrics;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.scope.ScopeKey;
+import io.lazyrep.core.Hashing;
 import io.lazyrep.cli.admin.VersionSkipper;
 import io.lazyrep.cli.transfer.BackupDirectory;
 import io.lazyrep.core.certification.message.Command;
@@ -119,6 +124,52 @@ class SkipVersionTest {
     }
   }
 
+  @Test
+  void dispatchersDropTheCachedRowsOfASkippedVersion(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster =
+            TestCluster.builder(EngineKind.POSTGRES)
+                .certifiers(1)
+                .replicas(1)
+                .dispatchers(1)
+                .set("dispatcher.result_cache_mb", 0)
+                .start();
+        Connection connection = cluster.connect()) {
+      cluster.execute(
+          "CREATE TABLE fans (id int PRIMARY KEY, name text)",
+          "INSERT INTO fans VALUES (1, 'Bob')",
+          "UPDATE fans SET name = 'Ann'");
+      List<CommittedWriteset> log = readLog(cluster, directory.resolve("backup"));
+      assertThat(readCachedName(cluster, connection)).isEqualTo("Ann");
+
+      long seed = Hashing.hash(ScopeKey.hashTable("public.fans"), "id");
+      long[] scopes = {Hashing.combine(seed, 1)};
+      TableAccess access =
+          new TableAccess(
+              "public.fans", TableAccess.Mode.WRITE, 0, new long[0], new long[0], scopes);
+      commitAgain(cluster, log.get(1), createTransactionId(cluster), access);
+      assertThat(readCachedName(cluster, connection)).isEqualTo("Bob");
+
+      cluster.runOnDirectory("skip-version", "4").requireSuccess();
+      cluster.waitUntilUp();
+      assertThat(readCachedName(cluster, connection)).isEqualTo("Ann");
+    }
+  }
+
+  /** Repeats a read until the row cache answers it. */
+  private static String readCachedName(TestCluster cluster, Connection connection)
+      throws SQLException {
+    LongSupplier hitCount =
+        () -> NodeMetrics.readCounter(cluster, "dispatcher-1", "dispatcher_row_cache_hits");
+    long initialCount = hitCount.getAsLong();
+    for (int count = 0; count < 10_000; count++) {
+      String name = Sql.queryValue(connection, "SELECT name FROM fans WHERE id = 1");
+      if (hitCount.getAsLong() > initialCount) {
+        return name;
+      }
+    }
+    throw new AssertionError("the row cache has answered none of 10,000 reads");
+  }
+
   private static void waitForLowDisk(TestCluster cluster) {
     cluster.waitUntil(
         "the certifier refuses updates",
@@ -149,7 +200,7 @@ class SkipVersionTest {
   }
 
   /** Commits the changes of {@code original} without the checks of a replica. */
-  private static void commitAgain(TestCluster cluster, CommittedWriteset original, String id) {
+  private static void commitAgain(TestCluster cluster, CommittedWriteset original, String id, TableAccess... tables) {
     long[] fields =
         Stream.of(id.split("-", -1))
             .limit(3)
@@ -161,7 +212,7 @@ class SkipVersionTest {
         .submitCommand(
             new Command.Certify(
                 new TransactionId(fields[0], fields[1], fields[2]),
-                new Writeset(version, false, List.of(), List.of(), original.changes()),
+                new Writeset(version, false, List.of(tables), List.of(), original.changes()),
                 new SessionId(1, 1),
                 List.of()))
         .join();
