@@ -15,6 +15,8 @@ final class RowBuffer {
 
   static final int MAX_FIELD_BYTES = 0xffff;
 
+  private static final int MAX_DECIMAL_DIGITS = 19;
+
   byte[] bytes = new byte[64];
   int length;
 
@@ -61,15 +63,18 @@ final class RowBuffer {
     if (value < 0) {
       addInteger('-', 1);
     }
+    // Every long has a negative counterpart.
+    long rest = value < 0 ? value : -value;
     int digitCount = 1;
-    for (long rest = value / 10; rest != 0; rest /= 10) {
+    for (long bound = -10; rest <= bound && digitCount < MAX_DECIMAL_DIGITS; bound *= 10) {
       digitCount++;
     }
     digitCount = Math.max(digitCount, minDigitCount);
     reserve(digitCount);
-    long rest = value;
-    for (int index = digitCount - 1; index >= 0; index--, rest /= 10) {
-      bytes[length + index] = (byte) ('0' + Math.abs(rest % 10));
+    for (int index = length + digitCount - 1; index >= length; index--) {
+      long quotient = rest / 10;
+      bytes[index] = (byte) ('0' + 10 * quotient - rest);
+      rest = quotient;
     }
     length += digitCount;
   }

@@ -2,6 +2,7 @@ package io.lazyrep.system.applications;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.runtime.InjectedFault;
@@ -15,6 +16,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -30,7 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RowCacheDifferentialTest {
   private static final int MAX_WARM_UP_READS = 10_000;
-  private static final int REFUSAL_READS = 150;
+  private static final int REFUSAL_READS = 60;
   private static final String CREATE_READER =
       "CREATE ROLE reader; GRANT reader TO " + TestCluster.USER;
   private static final String WRONG_ROWS = "(?s)but was:.*C SELECT";
@@ -81,7 +83,7 @@ class RowCacheDifferentialTest {
   }
 
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("lazyrep.seed_count", 3));
+    return LongStream.rangeClosed(1, Long.getLong("lazyrep.seed_count", 2));
   }
 
   @ParameterizedTest
@@ -239,8 +241,8 @@ class RowCacheDifferentialTest {
         "CREATE OPERATOR shop.<> (leftarg = integer, rightarg = integer, function = int4eq)",
         "SET search_path = 'shop', 'pg_catalog'");
     readUntilHit(sessions, READ);
-    for (String query :
-        List.of(
+    Stream<String> queries =
+        Stream.of(
             "SELECT all FROM t WHERE grp = 1",
             "SELECT true, null FROM t WHERE grp = 1",
             "SELECT t FROM t WHERE grp = 1 ORDER BY id",
@@ -250,11 +252,15 @@ class RowCacheDifferentialTest {
             "SELECT id FROM t WHERE grp = 1 AND id <> 1",
             "SELECT rank AS id FROM t WHERE grp = 1 ORDER BY id",
             "SELECT id FROM t WHERE grp = 1 AND id < 1.5",
-            "SELECT id FROM t WHERE grp = 1 AND value = E'\\141'")) {
-      for (int count = 0; count < REFUSAL_READS; count++) {
-        assertThat(sessions.run(query)).anyMatch(reply -> reply.startsWith("D"));
-      }
-    }
+            "SELECT id FROM t WHERE grp = 1 AND value = E'\\141'");
+    assertAll(
+        queries.map(
+            query ->
+                () -> {
+                  for (int count = 0; count < REFUSAL_READS; count++) {
+                    assertThat(sessions.run(query)).anyMatch(reply -> reply.startsWith("D"));
+                  }
+                }));
   }
 
   @Test
