@@ -163,6 +163,8 @@ final class DispatcherLoop {
         "the certifiers continue in history {} after an accepted data loss; ending all sessions",
         historyId);
     close();
+    // The barrier feed of the ended history still references its cache.
+    shared.rowCachesByHistory.values().forEach(RowCache::clear);
     incarnation = startIncarnation(historyId);
     updateReplicas(latestConfig);
   }

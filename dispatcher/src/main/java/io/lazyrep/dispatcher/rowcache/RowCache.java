@@ -7,14 +7,17 @@ import io.lazyrep.core.scope.RowDecoder;
 import io.lazyrep.core.scope.ScopeChanges;
 import io.lazyrep.core.scope.ScopeKey;
 import io.lazyrep.core.scope.TableLayout;
+import io.lazyrep.core.writeset.Definitions;
 import io.lazyrep.dispatcher.barrier.BarrierFeed;
 import io.lazyrep.dispatcher.rowcache.CachedTable.Patch;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  *       was applied until then. It collects the later ones.
  *   <li>The snapshot may already have some of those, and replaying them then mixes versions. So the
  *       entry waits for a round that is sent after the reply, whose barrier covers the snapshot.
- *   <li>A change without rows removes the entry, and one of a whole table drops that table. A gap
- *       in the scopes or any schema change drops all tables.
+ *   <li>A change without rows removes the entry, and one of a whole table or its definition drops
+ *       that table. A gap in the scopes, or a schema change that is not confined, drops all.
  * </ul>
  */
 public final class RowCache {
@@ -134,11 +137,14 @@ public final class RowCache {
   synchronized void applyBarrier(long round, Barrier barrier) {
     if (barrier.committedVersion() > appliedVersion) {
       applyingVersion = barrier.committedVersion();
-      long lastSchemaChange = barrier.findLastSchemaChange();
-      if (barrier.scopes().sinceVersion() > appliedVersion || lastSchemaChange > schemaVersion) {
-        schemaVersion = Math.max(schemaVersion, lastSchemaChange);
+      if (barrier.scopes().sinceVersion() > appliedVersion
+          || barrier.schemaVersion() > appliedVersion) {
         tablesById.values().forEach(this::dropTable);
-      } else if (!tablesById.isEmpty()) {
+      } else if (barrier.findLastSchemaChange() > appliedVersion) {
+        dropRedefinedTables(barrier);
+      }
+      schemaVersion = Math.max(schemaVersion, barrier.findLastSchemaChange());
+      if (!tablesById.isEmpty()) {
         applyChanges(barrier.scopes());
         dropUnusedTables();
       }
@@ -146,6 +152,29 @@ public final class RowCache {
     }
     if (round > appliedRound) {
       appliedRound = round;
+    }
+  }
+
+  private void dropRedefinedTables(Barrier barrier) {
+    Set<Long> names = new HashSet<>();
+    barrier
+        .tableVersions()
+        .keySet()
+        .forEach(each -> Definitions.parseName(each).ifPresent(names::add));
+    for (CachedTable table : tablesById.values()) {
+      if (names.contains(Definitions.hashName(table.layout.getQualifiedName()))) {
+        dropTable(table);
+      }
+    }
+  }
+
+  /** Drops all tables, and frees their memory. */
+  public synchronized void clear() {
+    tablesById.values().forEach(this::dropTable);
+    for (Shard shard : shards) {
+      synchronized (shard) {
+        shard.entries().clear();
+      }
     }
   }
 

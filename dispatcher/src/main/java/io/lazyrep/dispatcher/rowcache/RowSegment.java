@@ -73,6 +73,14 @@ final class RowSegment {
     return isFull;
   }
 
+  void clear() {
+    offsets.clear();
+    offsets.trim();
+    buffer = ByteBuffer.allocate(0);
+    end = 0;
+    isFull = false;
+  }
+
   void removeEntry(int scope) {
     offsets.remove(scope);
   }

@@ -5,7 +5,6 @@ import io.lazyrep.core.scope.RowDecoder.ChangedRows;
 import io.lazyrep.core.scope.ScopeChanges;
 import io.lazyrep.dispatcher.rowcache.CachedTable.Patch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.nio.BufferUnderflowException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +44,7 @@ final class WritesetPatches {
         lastTable = table;
       }
       return lastPatch;
-    } catch (BufferUnderflowException
-        | IllegalArgumentException
-        | IndexOutOfBoundsException malformed) {
+    } catch (RuntimeException malformed) {
       // The replicas stop at such a version, and barriers must continue for skip-version.
       return null;
     }

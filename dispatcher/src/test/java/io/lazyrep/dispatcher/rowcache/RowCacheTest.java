@@ -9,6 +9,7 @@ import io.lazyrep.core.scope.ScopeChanges;
 import io.lazyrep.core.scope.ScopeKey;
 import io.lazyrep.core.scope.ScopeType;
 import io.lazyrep.core.scope.TableLayout;
+import io.lazyrep.core.writeset.Definitions;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -247,6 +248,26 @@ class RowCacheTest {
     cache.applyBarrier(cache.startRound(), new Barrier(0, 0, Map.of()));
     assertThat(cache.tryRead(table, (int) hashGroup(1), createPrefix(2), new RowBuffer())).isTrue();
     assertThat(readGroup(cache, 1)).isNull();
+  }
+
+  @Test
+  void aConfinedSchemaChangeDropsOnlyItsOwnTable() {
+    RowCache cache = new RowCache(1, changes -> null);
+    CachedTable table = cache.openTable(LAYOUT, ALL_FIELDS, 0);
+    commitConfinedChange(cache, "s.other", 1);
+    assertThat(table.isDropped).isFalse();
+    commitConfinedChange(cache, "s.t", 2);
+    assertThat(table.isDropped).isTrue();
+    assertThat(cache.openTable(LAYOUT, ALL_FIELDS, 1)).as("with an outdated layout").isNull();
+  }
+
+  private static void commitConfinedChange(RowCache cache, String name, long version) {
+    Map<String, Long> tableVersions = new HashMap<>();
+    Definitions.listAccesses(Set.of(Definitions.hashName(name)), Set.of(), Set.of(), false, 0)
+        .forEach(access -> tableVersions.put(access.table(), version));
+    cache.applyBarrier(
+        cache.startRound(),
+        new Barrier(version, 0, tableVersions, new ScopeChanges(version - 1, new long[0])));
   }
 
   @Test

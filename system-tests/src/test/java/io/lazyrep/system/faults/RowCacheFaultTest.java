@@ -49,14 +49,15 @@ class RowCacheFaultTest {
     cluster.resume("dispatcher-1");
     waitForHits(cluster);
 
-    // The schema change empties the cache, which is then loaded while one replica is behind.
+    // The empty cache is loaded while one replica is behind.
     try (AutoCloseable ignored = cluster.holdApply("replica-1", "public." + TABLE)) {
       cluster.waitForCommits(20);
       cluster.restart("dispatcher-1");
       waitForHits(cluster);
     }
     cluster.kill("replica-2");
-    cluster.execute("CREATE TABLE unrelated ()");
+    // This schema change is not confined, so it empties the cache again.
+    cluster.execute("CREATE ROLE unrelated");
     waitForHits(cluster);
     cluster.startNode("replica-2");
   }
