@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * {@link Preconditions}, {@link RunDispatcher}, {@link ReplyHandler} and {@link CommitHandler} each
  * handle one step.
  */
-public final class BatchExecution implements Watchdog.Watched, LockCallHandler.Caller {
+public final class BatchExecution implements Execution, Watchdog.Watched, LockCallHandler.Caller {
   /** The result of an update is held up to this size, so that the update can be retried. */
   private static final int HELD_UPDATE_BYTES = 1 << 20;
 
@@ -119,7 +119,7 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
     commits = new CommitHandler(this);
   }
 
-  /** The listener can be called inside this call. */
+  @Override
   public void start() {
     cluster.loop().watchdog().add(this);
     lease.recordBatchStart();
@@ -134,11 +134,12 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
     }
   }
 
+  @Override
   public WaitEvent getWaitEvent() {
     return WaitEvent.of(machine.getState());
   }
 
-  /** Handles a CancelRequest. A submitted writeset still gets its verdict. */
+  @Override
   public void cancel() {
     if (transaction.contention.cancelInQueue()) {
       return;
@@ -157,7 +158,7 @@ public final class BatchExecution implements Watchdog.Watched, LockCallHandler.C
     }
   }
 
-  /** Ends the execution without a result, because the client has gone. */
+  @Override
   public void abandon() {
     transaction.contention.abandonQueue();
     if (machine.getState() instanceof Certifying certifying) {

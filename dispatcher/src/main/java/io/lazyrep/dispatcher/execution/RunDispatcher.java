@@ -203,11 +203,8 @@ final class RunDispatcher {
   private void startHedgedExecution() {
     byte[] cachedResult = cacheableRead == null ? null : cacheableRead.findResult();
     if (cachedResult != null) {
-      cluster.metrics().recordCachedRead();
-      transaction.meter.markCachedRead();
       execution.end();
-      listener.onOutput(cachedResult);
-      listener.onCommitted(false);
+      CachedExecution.reportResult(cluster, transaction, listener, cachedResult);
       return;
     }
     HedgedExecution hedgedExecution =

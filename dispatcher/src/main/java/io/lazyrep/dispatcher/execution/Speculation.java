@@ -10,7 +10,6 @@ import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.freshness.ShapeProfile;
 import io.lazyrep.dispatcher.freshness.SpeculationBudget;
 import io.lazyrep.dispatcher.model.Batch;
-import io.lazyrep.dispatcher.plan.CacheableRead;
 import io.lazyrep.dispatcher.replay.HedgedExecution;
 import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
@@ -102,12 +101,8 @@ final class Speculation implements Attempt.Listener {
       }
     }
     freshness.planSnapshot(batch, transaction.getRevealedId() == null);
-    CacheableRead read =
-        finish && !transaction.isExplicit()
-            ? CacheableRead.find(cluster, session, freshness, batch)
-            : null;
     SpeculationBudget budget = profile.getSpeculationBudget(finish);
-    return (read != null && read.isLikelyHit()) || !budget.tryAcquire()
+    return !budget.tryAcquire()
         ? null
         : new Speculation(
             cluster,

@@ -35,10 +35,11 @@ public final class CacheableRead {
 
   private final ClusterAccess cluster;
   private final SessionContext session;
-  private final Freshness freshness;
   private final Batch batch;
   private final SessionState state;
   private final @Nullable RowRead rowRead;
+  private final long schemaVersion;
+  private Freshness freshness;
 
   /** Encoded at its first use, which a hit in the row cache avoids. */
   private byte @Nullable [] key;
@@ -54,6 +55,7 @@ public final class CacheableRead {
     this.freshness = freshness;
     this.batch = batch;
     this.rowRead = rowRead;
+    schemaVersion = cluster.versions().getSchemaVersion();
     state = session.getStateWithoutVariables();
   }
 
@@ -85,6 +87,15 @@ public final class CacheableRead {
                 statement,
                 batch);
     return new CacheableRead(cluster, session, freshness, batch, rowRead);
+  }
+
+  /** Like {@link #find}, for the same batch after a later barrier. */
+  public @Nullable CacheableRead renew(Freshness laterFreshness) {
+    if (schemaVersion != cluster.versions().getSchemaVersion()) {
+      return find(cluster, session, laterFreshness, batch);
+    }
+    freshness = laterFreshness;
+    return this;
   }
 
   /** Whether {@link #findResult} will probably have a result after the barrier. */

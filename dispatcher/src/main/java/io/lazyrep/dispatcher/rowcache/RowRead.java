@@ -26,6 +26,10 @@ public final class RowRead {
   /** Null for a Query message. */
   final @Nullable BindArguments arguments;
 
+  // Set by the first lookup that finds them.
+  @Nullable ReadTemplate template;
+  @Nullable Row operands;
+
   private RowRead(
       ReadTemplates templates,
       TableLayout layout,

@@ -28,7 +28,6 @@ public final class RowReader {
   private final LoadBudget budget = new LoadBudget();
 
   // Each call reuses these.
-  private final RowBuffer operandValues = new RowBuffer();
   private final RowBuffer prefix = new RowBuffer();
   private final RowBuffer entry = new RowBuffer();
   private final RowBuffer output = new RowBuffer();
@@ -52,14 +51,14 @@ public final class RowReader {
 
   /** Whether {@link #findResult} will probably have a result after the next barrier. */
   public boolean hasRows(RowRead read) {
-    ReadTemplate template = read.templates.findTemplate(read);
+    ReadTemplate template = findTemplate(read);
     Row operands = template == null ? null : readOperands(template, read);
     return template != null && operands != null && readEntry(template, operands) != null;
   }
 
   /** Returns the result at a version that is at least that of this loop's last barrier. */
   public @Nullable Result findResult(RowRead read) {
-    ReadTemplate template = read.templates.findTemplate(read);
+    ReadTemplate template = findTemplate(read);
     if (template == null
         || template.plan == null
         || read.schemaVersion != versions.getSchemaVersion()
@@ -75,6 +74,7 @@ public final class RowReader {
     ReplicaConnection replica = replicas.find(template.replicaId);
     if (replica == null || !replica.hasServedSince(template.timeNanos)) {
       read.templates.removeTemplate(template);
+      read.template = null;
       return null;
     }
     Plan plan = template.plan;
@@ -89,8 +89,18 @@ public final class RowReader {
     return new Result(template.replicaId, output.toArray());
   }
 
-  private @Nullable Row readOperands(ReadTemplate template, RowRead read) {
-    operandValues.length = 0;
+  private static @Nullable ReadTemplate findTemplate(RowRead read) {
+    if (read.template == null) {
+      read.template = read.templates.findTemplate(read);
+    }
+    return read.template;
+  }
+
+  private static @Nullable Row readOperands(ReadTemplate template, RowRead read) {
+    if (read.operands != null) {
+      return read.operands;
+    }
+    RowBuffer operandValues = new RowBuffer();
     Plan plan = template.plan;
     if (plan == null
         || !plan.operands().tryRead(read.select.operands(), read.arguments, operandValues)) {
@@ -98,6 +108,7 @@ public final class RowReader {
     }
     Row operands = new Row(plan.operands().getCount());
     operands.parse(operandValues.bytes, 0);
+    read.operands = operands;
     return operands;
   }
 
@@ -130,7 +141,7 @@ public final class RowReader {
     if (read.schemaVersion != versions.getSchemaVersion()) {
       return;
     }
-    ReadTemplate template = read.templates.findTemplate(read);
+    ReadTemplate template = findTemplate(read);
     if (template == null) {
       if (read.templates.recordExecution()) {
         read.templates.addTemplate(

@@ -7,6 +7,8 @@ import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.execution.BatchExecution;
+import io.lazyrep.dispatcher.execution.CachedExecution;
+import io.lazyrep.dispatcher.execution.Execution;
 import io.lazyrep.dispatcher.execution.WaitEvent;
 import io.lazyrep.dispatcher.maintenance.IndexChangeCoordinator;
 import io.lazyrep.dispatcher.maintenance.MaintenanceBroadcast;
@@ -480,14 +482,20 @@ final class Pipeline implements ResultListener {
   }
 
   private void execute(Purpose purpose, Runnable next, byte @Nullable [] deferredAbort) {
-    BatchExecution execution =
-        new BatchExecution(
-            cluster,
-            context,
-            purpose == Purpose.PREPARE_DETACHED ? new Transaction() : transaction,
-            batch,
-            purpose == Purpose.PREPARE_DETACHED || purpose == Purpose.COMMIT,
-            this);
+    CachedExecution cached =
+        purpose == Purpose.COMMIT
+            ? CachedExecution.tryCreate(cluster, context, transaction, batch, this)
+            : null;
+    Execution execution =
+        cached != null
+            ? cached
+            : new BatchExecution(
+                cluster,
+                context,
+                purpose == Purpose.PREPARE_DETACHED ? new Transaction() : transaction,
+                batch,
+                purpose == Purpose.PREPARE_DETACHED || purpose == Purpose.COMMIT,
+                this);
     transitionTo(new Executing(execution, batch, purpose, next, deferredAbort));
     batch = new Batch();
     execution.start();

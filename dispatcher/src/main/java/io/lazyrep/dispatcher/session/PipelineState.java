@@ -1,7 +1,7 @@
 package io.lazyrep.dispatcher.session;
 
 import io.lazyrep.core.runtime.Cancellable;
-import io.lazyrep.dispatcher.execution.BatchExecution;
+import io.lazyrep.dispatcher.execution.Execution;
 import io.lazyrep.dispatcher.maintenance.IndexChangeCoordinator;
 import io.lazyrep.dispatcher.model.Batch;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +61,7 @@ sealed interface PipelineState {
    *     is reported if it also fails without that transaction
    */
   record Executing(
-      BatchExecution execution,
+      Execution execution,
       Batch batch,
       Purpose purpose,
       Runnable continuation,

@@ -46,6 +46,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
 
   boolean isFull;
   boolean reportsPlainReads;
+  boolean reportsDeterministicReads;
   long idleDelayNanos;
   int foreignQueueLength;
   boolean isDeferred;
@@ -142,7 +143,7 @@ final class FakeReplica implements LinkHandler<ReplicaRequest, ReplicaResponse> 
                   : new Analysis(
                       List.of("public." + table),
                       isPlainRead,
-                      false,
+                      isPlainRead && reportsDeterministicReads,
                       true,
                       table.equals("orders") ? ORDER_KEYS : List.of(),
                       !table.equals("clock"),
