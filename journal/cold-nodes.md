@@ -23,7 +23,26 @@ no lease, and is aborted at its first reply. `ColdReplicaTest` fails if the abor
 A first version mirrored updates only while no home was named. A test on PostgreSQL showed that it then never did, because the first
 schema change names one.
 
-The gain of mirrors has not been measured yet.
+The preferred replica was stopped and started six times in one cluster, alternately without and with mirrors: 4 replicas on 10 shared
+cores, data in memory, 7,400 transactions per second (35% of the closed loop). The table has the p99 of updates in ms.
+
+| | without mirrors | with mirrors |
+|---|---|---|
+| The second of the stop | 107; 62; 59 | 51; 48; 75 |
+| The worst of the 21 seconds after the start | 45; 44; 42 | 40; 37; 32 |
+| How many of those exceeded 25 ms | 4; 4; 6 | 4; 6; 2 |
+
+**That gain is hardly above the noise.** On shared cores the starting JVM and its compiler delay all nodes, whoever sends it traffic.
+Hedges and [pings](slow-replicas.md) also act as a slow start. The two cases for which mirrors are meant were not measured: a replica with
+cores of its own, and a standby that has never run a transaction. If they show no gain either, delete `ReplicaWarmer`.
+
+## A rolling restart
+
+In the same cluster, all nine nodes were restarted within about 40 s, each as soon as the previous one was healthy. No transaction failed
+that could be retried. During the first 35 s the p99 of updates was 19 to 155 ms. Then, at about the dispatchers' turn, it rose to 4.3 s and that of reads
+to 5.2 s, for 20 s. A restarted dispatcher gets no client until the next one stops, and then gets all of them, cold and with an empty
+row cache, in front of replicas and a leader that are still compiling. This is the next thing to fix. A dispatcher that drains could
+hand its clients over across tens of seconds instead of at once.
 
 ## A cluster that is cold as a whole
 

@@ -49,6 +49,12 @@ without pings, the read p99 was 21 to 44 ms from the second second on, and with 
 
 An applier that was paused for 3 s at a time needed no change: at most 6 ms for reads and 12 ms for updates.
 
+## A mistake
+
+At first the avoidance only grew. On a saturated host, about one ping in 200 is slow on every replica, so none was ever released, and
+the active set wandered over 16 cold replicas. The runs above, at 40% of the load, could not show that. Each fast ping now shortens the
+avoidance by a sixteenth. The table is from before that change.
+
 ## Limits
 
 A ping is answered by the agent. If only its PostgreSQL server is slow, hedging remains the only defence. The home is never
