@@ -9,7 +9,8 @@ The documentation listed it as a difference, and a model that tested isolation r
 **Fix.** A cache serves only the transactions that began before it was requested, whatever the sequence's `CACHE`.
 
 **Cost (reasoned).** The first draw of a short transaction nearly always waits for a certifier log entry. Fewer cached
-values are used, so the gaps are larger.
+values are used, so the gaps are larger. An [exclusive cache](locking-speed.md#sequences) has since removed that wait
+while one replica draws all values.
 
 **Tests.** `isolation_k14_sequence_order.py`,
 `SequenceAllocatorTest.servesOnlyTransactionsThatBeganBeforeTheCacheWasRequested`.

@@ -26,6 +26,8 @@ snapshot isolation is still certified by keys, at home too.
 An exhaustive model of two replicas, two tables and up to three transactions preceded the code. It has 15 rules, and finds a
 double sale, a lost update or a stale read without each.
 
+[Later changes](locking-speed.md) narrowed the gate to rows, and the verification of locks to conflicting writesets.
+
 ## Options
 
 Each rejected option was judged on paper, except where a figure is given.

@@ -22,7 +22,7 @@ a pure function, `HeldLocks` knows what the client relies on, and `Repeatability
 
 | question | chosen | rejected, by reasoning only |
 |---|---|---|
-| When to confirm the epoch | The Run and a barrier leave together, and the attempt holds its replies. A barrier with a newer epoch drops them. | A barrier first: it adds a round trip to each statement under a lock. It stays for unleased reads and sequence draws. |
+| When to confirm the epoch | The Run and a barrier leave together, and the attempt holds its replies. A barrier with a newer epoch drops them. | A barrier first: it adds a round trip to each statement under a lock. It stays for unleased reads. |
 | A restarted home that the log still names | Each event loop sends `AcquireHome` once per link and epoch. | Waiting for `NOT_HOME`: that ends an open attempt, so a client that is alone would get `40001` after each restart. |
 | DDL and `LOCK TABLE` at `READ COMMITTED`, and code without a [predicted footprint](predicted-footprints.md) | It leases all tables. | Guessing its tables: a miss aborts the attempt, and so gives `40001` to a client that is alone. |
 | Locks of unknown code on another replica | While any table is leased, a result with effects is withheld, and the transaction moves or gets `40001`. | The backend's lock list. It is more precise, and costs a query. |
@@ -97,7 +97,6 @@ I first blamed the session's temporary table for the first one. A matrix of eigh
 ## Open
 
 - Each later statement of a writer elsewhere waits for a concurrent barrier, and so does its `ROLLBACK`. The cost in the on-sale is unmeasured.
-- At snapshot isolation, a trigger's locking clause without `NOWAIT` or `SKIP LOCKED` leases nothing, so it stays certified on an unleased table.
 - The engine reports no lock list. So a transaction elsewhere that has effects counts as a holder of all tables after unknown code, or after
   a statement whose analysis took over 200 ms. If it [cannot move](drains.md), it delays each drain by 1.9 s, and then gets `40001`.
 - A replica that is silent for `dispatcher.replica_timeout_ms` counts as failed, also for a client that is alone.
