@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +48,13 @@ public final class StatementAnalyzer {
   private static final String LIST_IDENTITIES =
       "SELECT * FROM lazyrep_internal.list_insertable_identities("
           + "lazyrep_internal.find_returning_table($1::pg_catalog.text, false))";
+
+  private static final String LIST_LOCK_FUNCTIONS =
+      """
+      SELECT oid::pg_catalog.int8 FROM pg_catalog.pg_proc
+      WHERE pronamespace OPERATOR(pg_catalog.=) 'pg_catalog'::pg_catalog.regnamespace
+        AND proname OPERATOR(pg_catalog.~) '^pg_(try_)?advisory_xact_lock(_shared)?$'
+      """;
 
   private static final int MAX_CACHED_CHARS = 8 << 20;
   private static final int ENTRY_OVERHEAD_CHARS = 256;
@@ -215,6 +223,12 @@ public final class StatementAnalyzer {
                 .enqueue(LIST_IDENTITIES, dml.tableName().getBytes(StandardCharsets.ISO_8859_1))
                 .thenApply(QueryResult::rows)
             : CompletableFuture.completedFuture(List.of());
+    CompletableFuture<List<Long>> lockFunctions =
+        profile.statement().text().toLowerCase(Locale.ROOT).contains("advisory_xact_lock")
+            ? connection
+                .enqueue(LIST_LOCK_FUNCTIONS)
+                .thenApply(result -> result.rows().stream().map(row -> row.getLong(0)).toList())
+            : CompletableFuture.completedFuture(List.of());
     return QueryTreeReader.readTree(connection, profile.statement())
         .thenApply(
             tree ->
@@ -223,6 +237,7 @@ public final class StatementAnalyzer {
                     tree,
                     facts,
                     dml,
+                    lockFunctions.join(),
                     createClause(
                         tree,
                         dml,
@@ -274,6 +289,7 @@ public final class StatementAnalyzer {
       QueryTree tree,
       SchemaFacts facts,
       @Nullable SimpleDml dml,
+      List<Long> lockFunctions,
       @Nullable ReturningClause clause) {
     boolean usesSequence = tree.functions.remove(SequenceDraw.NEXTVAL_OID);
     String text = profile.statement().text();
@@ -285,13 +301,20 @@ public final class StatementAnalyzer {
         (tree.locksRows && !tree.writes)
             || !Collections.disjoint(tree.functions, facts.routines().lockingRoutineIds());
     if (tables == null) {
+      boolean onlyTakesLocks =
+          tree.relations.isEmpty()
+              && !usesSequence
+              && !reach.readsAddress()
+              && tree.functions.removeAll(lockFunctions)
+              && facts.safeObjects().findTableSet(tree, catalog.get()) != null;
       return new StatementFacts(
           isLockingQuery || reach.takesLocks() ? Analysis.UNKNOWN_LOCKING : Analysis.UNKNOWN,
           List.of(),
           true,
           true,
           null,
-          changes.createValidity(null));
+          changes.createValidity(null),
+          onlyTakesLocks);
     }
     List<Long> definitions =
         DefinitionDependencies.listDefinitions(
@@ -321,6 +344,7 @@ public final class StatementAnalyzer {
         tree.locksRows,
         tree.writes,
         clause,
-        changes.createValidity(definitions));
+        changes.createValidity(definitions),
+        false);
   }
 }

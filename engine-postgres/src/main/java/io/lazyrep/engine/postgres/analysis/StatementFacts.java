@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param mayLockRows whether it can lock a row that it does not write, other than by a foreign key
  * @param mayWriteRows whether it can write a row, directly or through other code
  * @param returningClause present if that clause would report every row that it writes or locks
+ * @param onlyTakesAdvisoryLocks whether it is opaque only because it takes transaction-level
+ *     advisory locks
  */
 public record StatementFacts(
     Analysis analysis,
@@ -19,10 +21,17 @@ public record StatementFacts(
     boolean mayLockRows,
     boolean mayWriteRows,
     @Nullable ReturningClause returningClause,
-    DefinitionChanges.Validity validity) {
+    DefinitionChanges.Validity validity,
+    boolean onlyTakesAdvisoryLocks) {
   public static final StatementFacts UNKNOWN =
       new StatementFacts(
-          Analysis.UNKNOWN, List.of(), true, true, null, DefinitionChanges.Validity.PERMANENT);
+          Analysis.UNKNOWN,
+          List.of(),
+          true,
+          true,
+          null,
+          DefinitionChanges.Validity.PERMANENT,
+          false);
 
   /** A statement that touches no table and has no effect on its session. */
   static final StatementFacts INERT =
@@ -32,7 +41,17 @@ public record StatementFacts(
           false,
           false,
           null,
-          DefinitionChanges.Validity.PERMANENT);
+          DefinitionChanges.Validity.PERMANENT,
+          false);
+
+  /**
+   * Returns the facts under which {@link #onlyTakesAdvisoryLocks} needs neither capture triggers
+   * nor an extraction. A schema change during its run then aborts its transaction.
+   */
+  public StatementFacts toLockCallFacts() {
+    return new StatementFacts(
+        new Analysis(List.of(), false), List.of(), false, false, null, validity, true);
+  }
 
   public boolean isPlainRead() {
     return analysis.isPlainRead();

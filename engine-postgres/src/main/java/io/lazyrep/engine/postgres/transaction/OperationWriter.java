@@ -30,6 +30,7 @@ import io.lazyrep.pgwire.FrontendMessages;
 import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -70,6 +71,7 @@ public final class OperationWriter {
   private List<Operation> operations = List.of();
   private ProfileCache.@Nullable Entry[] entries = new ProfileCache.Entry[0];
   private int nextIndex;
+  private int runCount;
 
   /** The last execution in this run that may have changed how statements are parsed, or -1. */
   private int alteringIndex;
@@ -174,6 +176,7 @@ public final class OperationWriter {
     operations = runOperations;
     entries = runEntries;
     nextIndex = 0;
+    runCount++;
     alteringIndex = -1;
     signatures.beginRun();
     snapshotCheck.beginRun();
@@ -661,9 +664,19 @@ public final class OperationWriter {
   }
 
   private StatementFacts findFacts(StatementProfile profile) {
-    return effects.isParsingAltered() && profile.shape() != null
-        ? StatementFacts.UNKNOWN
-        : services.getAnalyzer().findFacts(profile, context);
+    StatementFacts facts =
+        effects.isParsingAltered() && profile.shape() != null
+            ? StatementFacts.UNKNOWN
+            : services.getAnalyzer().findFacts(profile, context);
+    // Only such a run waits for its lock without a backend, and is repeated after an abort.
+    return facts.onlyTakesAdvisoryLocks() && runCount == 1 && isOnlyStatement(profile)
+        ? facts.toLockCallFacts()
+        : facts;
+  }
+
+  private boolean isOnlyStatement(StatementProfile profile) {
+    return Arrays.stream(entries)
+        .allMatch(entry -> entry == null || entry.profile.statement().equals(profile.statement()));
   }
 
   private SqlPreparedStatements getSqlStatements() {
