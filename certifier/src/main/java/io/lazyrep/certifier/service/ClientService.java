@@ -284,6 +284,11 @@ final class ClientService {
             // term.
             if (term != Consensus.NO_TERM && term == consensus.getConfirmedTerm()) {
               Barrier barrier = state.get().createBarrier(request.knownVersion(), sentVersion);
+              // A dispatcher drops its cached rows after a gap.
+              if (barrier.scopes().sinceVersion()
+                  <= Math.max(request.knownVersion(), sentVersion)) {
+                barrier = addRows(barrier, request.rowTableMask());
+              }
               if (request.knownVersion() != CertifierRequest.ReadBarrier.NO_VERSIONS) {
                 sentVersion = barrier.committedVersion();
               }
@@ -291,7 +296,7 @@ final class ClientService {
                   new CertifierResponse.LeaderBarrier(
                       request.round(),
                       term,
-                      addRows(barrier, request.rowTableMask()),
+                      barrier,
                       state.get().findMissingLocks(request.checkedLocks())));
             }
           });

@@ -12,6 +12,9 @@ import io.lazyrep.core.writeset.Writeset;
 final class RecentScopes {
   private static final int CAPACITY = 65_536;
 
+  /** The whole ring is needed only to keep a row cache, which any gap empties. */
+  private static final int MAX_COUNT_AFTER_GAP = 8192;
+
   private final long[] scopes = new long[CAPACITY];
   private final long[] versions = new long[CAPACITY];
   private long addedCount;
@@ -36,8 +39,12 @@ final class RecentScopes {
   }
 
   ScopeChanges listChanges(long knownVersion, long committedVersion) {
+    long oldestVersion =
+        knownVersion < evictedVersion && addedCount > MAX_COUNT_AFTER_GAP
+            ? versions[toSlot(addedCount - MAX_COUNT_AFTER_GAP - 1)]
+            : evictedVersion;
     long sinceVersion =
-        Math.max(Math.max(knownVersion, evictedVersion), committedVersion - Integer.MAX_VALUE);
+        Math.max(Math.max(knownVersion, oldestVersion), committedVersion - Integer.MAX_VALUE);
     long first = addedCount;
     while (first > Math.max(0, addedCount - CAPACITY)
         && versions[toSlot(first - 1)] > sinceVersion) {

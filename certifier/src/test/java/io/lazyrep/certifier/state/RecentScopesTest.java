@@ -20,7 +20,9 @@ class RecentScopesTest {
       scopes.recordCommit(new Writeset(0, false, List.of(access), List.of(), new byte[0]), version);
     }
     assertThat(scopes.listChanges(49_998, 50_000).sinceVersion()).isEqualTo(49_998);
-    for (long knownVersion : new long[] {0, 49_998, 50_000}) {
+    assertThat(scopes.listChanges(30_000, 50_000).sinceVersion()).isEqualTo(30_000);
+    assertThat(scopes.listChanges(0, 50_000).entries()).hasSizeBetween(8000, 8192);
+    for (long knownVersion : new long[] {0, 30_000, 49_998, 50_000}) {
       ScopeChanges changes = scopes.listChanges(knownVersion, 50_000);
       assertThat(changes.entries()).hasSize(3 * (int) (50_000 - changes.sinceVersion()));
       for (int index = 0; index < changes.entries().length; index++) {
