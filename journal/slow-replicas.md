@@ -24,6 +24,7 @@ near the limit, because a first statement that waits for 4 ms is sent to a secon
 which is at least 8 ms and follows the median latency, adds 15 ms to the replica's expected wait. That lasts for twice the round
 trip, and doubles with each further slow one, up to 2 s. Pings continue every 10 ms meanwhile. From 100 ms on, the replica also
 leaves the active set. A single pause of 12 ms thus costs 24 ms of avoidance, and a replica that pauses every 100 ms never returns.
+Each fast ping shortens the avoidance by a sixteenth; [without that](lazy-replicas.md#what-failed), a saturated host lost all its warm replicas.
 
 A hedge also used to refuse a candidate that had not reported the required version. A standby applies every 150 ms, so it seldom
 has. It is now accepted if its lag and its backlog amount to less than half of the attempt's age. That change was on for both sides

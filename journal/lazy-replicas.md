@@ -1,0 +1,102 @@
+# Lazy replicas and the active set
+
+## Problem
+
+Every replica applies every writeset, so each added one cost 28 µs per transaction. With 8 replicas, the last four did
+4% of the execution and used a third of the replicas' CPU. One stray transaction per 50 ms kept a replica on the apply
+interval of 2 ms, and routing by a bias and the momentary queue sent such strays all the time. Between hosts, all replicas executed.
+
+## Method
+
+The on-sale at scale 100 with `--open-holds 4000`, 160 connections in a closed loop, 3 certifiers, 2 dispatchers and the driver,
+all on 10 cores. CPU time is from `schedstat`, without the JIT threads. Variants either alternated in one warm cluster, or ran
+on different replicas at the same time. These cores commit about 3,000 writesets per second, a sixth of the target. So the
+batch sizes of the target were reached by limiting batches by count only.
+
+## The active set
+
+Each event loop orders the replicas, and executes on the first few usable ones (`ActiveSet`). The next ones are standbys, and it
+defers the links of the rest. µs per transaction with 8 replicas, in three rounds of 4 s:
+
+| variant | total | agents | applying backends |
+|---|---|---|---|
+| The former biases and pacing | 871 (still compiling), 644, 724 | 215, 140, 155 | 141, 113, 126 |
+| The active set, which chose 3 | 691, 582, 601 | 128, 102, 106 | 89, 77, 82 |
+| And lazy replicas apply once per second | 619, 618, 592 | 114, 109, 104 | 76, 78, 75 |
+| And active ones stretch their interval (**chosen**) | 572, 580, 542 | 102, 103, 95 | 56, 57, 57 |
+| And work that needs a newer version prefers the first replica, by 1 ms per rank | 546, 573, 582 | 98, 101, 101 | 52, 56, 56 |
+| The chosen one with exactly 2 active | 520, 517, 541 | 83, 81, 86 | 52, 50, 54 |
+| With 1 active, which overflowed to both standbys | 528, 499, 543 | 86, 80, 89 | 53, 51, 56 |
+
+- **The size follows the standing queue**, the median of the active replicas' mean queue lengths in two successive tenths of a second.
+  The utilization of the agent's thread was rejected on paper: it misses long queries, disk reads and a replica's few cores.
+- **The interval** of an active replica is ten times the duration of its last batch, from 2 to 20 ms. At light load that is the
+  former 2 ms. Under load its batches grew to 27 writesets, and only transactions that wait start them earlier.
+- **One fresh replica** gained nothing, and was not kept. The first transaction that overflows makes another replica fresh too.
+  Routing only counts the time to apply the deferred writesets, so work whose required version is old goes to any active replica.
+- **Between hosts** at least three are active, so that a failure finds warm ones, and a statement that usually takes over 10 ms may
+  use every host. This was tested in simulations only.
+
+## How lazy
+
+CPU of one replica that only applies, at 3,200 to 3,700 writesets per second. Each cell has three windows of 35 or 40 s. The
+figures per writeset are imprecise for the largest batches, of which a window holds three or four.
+
+| writesets per batch | backend, µs per writeset | backend, ms/s | agent, ms/s |
+|---|---|---|---|
+| 27, on an active replica | 53, 52, 53 | 170, 177, 179 | |
+| 300 to 430, on a standby | 29, 28, 29 | 92, 96, 96 | 70, 64, 65 |
+| 2,000 | 23, 23, 24 | 73, 78, 78 | 63, 59, 57 |
+| 8,000 | 21, 21, 22 | 67, 72, 73 | 77, 71, 72 |
+| 16,000 | 18, 17, 18 | 57, 63, 55 | 84, 83, 74 |
+| 32,000 | 14, 15, 14 | 52, 41, 51 | 88, 70, 74 |
+
+The guess that the gain continues from 2,000 was wrong: the fixed cost of a batch is gone by then, and a row costs 6.5 µs. The cost
+falls again only once a batch changes the same rows and pages several times. **Part of that is this workload**: a hold is paid or
+released 10,000 writesets later. With holds of minutes, only the hot events would merge. The agent lost half of the gain, 28% of its time
+in collections. Other runs, with the same replicas side by side:
+
+| 32,000 per batch | agent, ms/s | backend, ms/s |
+|---|---|---|
+| As above | 81, 76, 75 | 39, 40, 39 |
+| Merging while decoding (**chosen**: it ended the full collections, though not their cost) | 82, 80, 73 | 37, 42, 44 |
+| And `MERGE` skips rows that have their values already (commit e603e141, removed) | 80, 78, 73 | 38, 42, 46 |
+| Merging in flat arrays, `KeyIndex` (**chosen**; 2,000 per batch in that run: 52, 55 and 79, 84) | 65, 62 | 44, 45 |
+| And the queued writesets share their lists of tables (not kept) | 65, 65 | 48, 56 |
+| The same with 56,000 per batch | 67, 61 | 45, 34 |
+
+The first window of the second run is void, because of the fault under "What failed". The limit is 32,000 writesets, 16 MB or 5 s, which
+a replica applies in about 0.5 s. Each batch draws 70 to 100% of it, because replicas on one host would otherwise all apply at once.
+A standby keeps at most 500 writesets, or 15 ms of work.
+
+**Merging once for all replicas** was not built. The agent spends about 6 µs per writeset, of which 2.5 are merging and encoding. The backend's
+14 would stay. Replicas would need common batch boundaries, so all would apply at once, and the running hash could not verify what they get.
+
+**Other statements** were not tried again: [the earlier comparison](postgres-replay-cost.md) found 10% between all forms. The profile is
+still B-tree descents, pruning and the heap update.
+
+## Idle traffic
+
+A replica without work woke 600 times per second: for heartbeats to each event loop, the progress reports of three certifiers, its own
+timers and the probe of its server. On a lazy one, all have an interval of 100 ms. With 16 replicas, alternate ones had the change
+(heartbeats were at 100 ms and probes were skipped on all):
+
+| | agent, ms/s | context switches per second |
+|---|---|---|
+| Without | 86, 76, 74, 76, 67, 63 | about 600 |
+| With | 56, 52, 60, 53, 49, 48 | 290 |
+
+One heartbeat per dispatcher instead of one per loop would need a hop between loops, for 60 packets per second. It was not built.
+
+## Lag
+
+A fixed allowance for idle replicas hid that much real lag, and turned into lag at the first transaction. The agent now reports
+how long it has actually deferred its oldest unapplied writeset (`ApplyLag`), and dispatchers and metrics subtract that. So lag starts when a
+batch is due. Admission control ignores lazy replicas, which cannot serve fresh reads soon. A cutover and `skip-version` wait until all replicas
+have a version, so their polls end the laziness for 10 s.
+
+## What failed
+
+With 16 replicas on 10 cores, the active set wandered over all of them for two minutes, and none became lazy: 652 to 804 µs, against 425
+afterwards. The avoidance of a [slow replica](slow-replicas.md) only ever grew, up to 2 s, in which 200 pings are sent. On a saturated host one of these
+is always slow, and each replacement was cold and therefore slower still. Each fast ping now shortens the avoidance by a sixteenth.
