@@ -3,7 +3,9 @@ package io.lazyrep.engine.postgres.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.execution.Outcome;
+import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
+import io.lazyrep.engine.postgres.capture.CallEffects;
 import io.lazyrep.replica.engine.EngineTransaction;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -58,6 +60,33 @@ class FinishPreviewTest extends SharedReplica {
     assertThat(runAnalyzed(transaction, statement)).isNull();
     assertThat(runAnalyzed(transaction, UPDATE)).isNull();
     transaction.call(EngineTransaction::abort);
+  }
+
+  @Test
+  void hasTheKeyOfAnAdvisoryLockThatOpensTheTransaction() {
+    TestSession.Transaction transaction = session.begin();
+    runAnalyzed(transaction, "SELECT pg_advisory_xact_lock(hashtext('show'))");
+    Outcome.Finished preview = runAnalyzed(transaction, UPDATE);
+    Writeset finished = transaction.finishWithoutCommit();
+    assertThat(finished.tables())
+        .extracting(TableAccess::table)
+        .contains(CallEffects.ADVISORY_LOCK_TABLE);
+    assertThat(preview.writeset()).usingRecursiveComparison().isEqualTo(finished);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pg_advisory_xact_lock(1::int2)", "pg_advisory_xact_lock(add_item())"})
+  void isAbsentAfterAClientFunctionInALockCall(String call) {
+    session.query(
+        "CREATE FUNCTION add_item() RETURNS int LANGUAGE sql"
+            + " AS 'INSERT INTO items VALUES (-9) RETURNING id'",
+        "CREATE FUNCTION pg_advisory_xact_lock(int2) RETURNS int LANGUAGE sql RETURN add_item()");
+    TestSession.Transaction transaction = session.begin();
+    assertThat(runAnalyzed(transaction, "SELECT " + call)).isNull();
+    assertThat(transaction.finishWithoutCommit().tables())
+        .extracting(TableAccess::table)
+        .contains("public.items");
+    session.query("DROP FUNCTION public.pg_advisory_xact_lock(int2), add_item()");
   }
 
   @Test
