@@ -31,5 +31,5 @@ during the statement. That leaves two designs, of which neither was built.
 
 `test_stored_lock_text_leases_no_table.py` is an expected failure.
 
-**Tests.** `test_trigger_lock_leases_no_table.py`, the cases `trigger`, `new_trigger`, `new_table_lock` and `temporary_table_lock` of
+**Tests.** `test_trigger_lock_leases_no_table.py`, the cases `new_trigger`, `new_table_lock` and `temporary_table_lock` of
 `test_lock_schedules_match_one_server.py`, and `LeaseTest.leasesABusyTableBrieflyForARowLockAtSnapshotIsolation`.

@@ -54,7 +54,7 @@ INDIRECT_LOCKS = {
 PRIVATE_LOCKS = {
     "new_function": ["CREATE FUNCTION take_seat() RETURNS int LANGUAGE sql AS 'TABLE inner_view'", "SELECT take_seat()"],
     "new_view": ["CREATE VIEW new_view AS SELECT id FROM seats FOR UPDATE NOWAIT", "TABLE new_view"],
-    "new_table_lock": ["CREATE PROCEDURE close_seats() LANGUAGE plpgsql AS 'BEGIN LOCK seats IN EXCLUSIVE MODE; END'",
+    "new_table_lock": ["CREATE PROCEDURE close_seats() LANGUAGE plpgsql AS 'BEGIN NULL; LOCK seats IN EXCLUSIVE MODE; END'",
                        "CALL close_seats()"],
     "new_trigger": ["CREATE TRIGGER lock_archived_seat BEFORE INSERT ON archive FOR EACH ROW EXECUTE FUNCTION lock_booked_seat()",
                     "INSERT INTO archive VALUES (1)"],
@@ -62,7 +62,7 @@ PRIVATE_LOCKS = {
 PINNED_LOCKS = {
     "temporary_function": ["CREATE FUNCTION pg_temp.take_seat() RETURNS int LANGUAGE sql AS 'SELECT id FROM seats FOR SHARE'",
                            "SELECT pg_temp.take_seat()"],
-    "temporary_table_lock": ["CREATE PROCEDURE pg_temp.close_seats() LANGUAGE plpgsql AS 'BEGIN LOCK seats; END'",
+    "temporary_table_lock": ["CREATE PROCEDURE pg_temp.close_seats() LANGUAGE plpgsql AS 'BEGIN NULL; LOCK seats; END'",
                              "CALL pg_temp.close_seats()"],
     "temporary_table": ["CREATE TEMP TABLE scratch (id int)", "SELECT call_lock_seat()"],
 }
