@@ -61,6 +61,7 @@ public final class Replica implements RunningNode {
                 context.metrics(),
                 this::onEngineFailure,
                 sessions,
+                () -> cluster.getNodes(Role.REPLICA),
                 true));
     Rebuilder rebuilder =
         new Rebuilder(reactor, context.node().id(), () -> cluster, directory, imageWorker);

@@ -27,6 +27,8 @@ import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.database.ReplicatedDatabase;
 import io.lazyrep.engine.postgres.execution.TransactionExecutor;
+import io.lazyrep.engine.postgres.extension.ExtensionCheck;
+import io.lazyrep.engine.postgres.extension.ExtensionSurvey;
 import io.lazyrep.engine.postgres.prefetch.Prefetcher;
 import io.lazyrep.engine.postgres.schema.CollationCheck;
 import io.lazyrep.engine.postgres.server.AttachedServer;
@@ -132,6 +134,9 @@ public final class PostgresEngine implements Engine {
         isAttached
             ? new AttachedServer(context.cluster(), context.directory())
             : new PostgresServer(context.cluster(), context.directory());
+    if (context.isReplica()) {
+      ExtensionSurvey.serveAnswers(context.reactor(), () -> run.connector);
+    }
     registerGauge("lazyrep.postgres.connections", TransactionExecutor::getConnectionCount);
     registerGauge("lazyrep.postgres.waiting_transactions", TransactionExecutor::getWaitingCount);
     Gauge.builder("lazyrep.postgres.disk_bound", () -> isDiskBound() ? 1 : 0)
@@ -239,6 +244,7 @@ public final class PostgresEngine implements Engine {
               started.database = database;
               database.getCloseFuture().thenAccept(failureHandler);
               return CollationCheck.checkDatabase(connector, context.cluster())
+                  .thenCompose(checked -> ExtensionCheck.checkServer(connector, context.cluster()))
                   .thenCompose(
                       checked ->
                           RestoredIndexes.rebuildIndexes(connector, disk, context.directory()))

@@ -11,6 +11,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * What the agent gives its engine.
@@ -20,6 +21,7 @@ import java.util.function.Consumer;
  * @param certifier for sequence values; belongs to {@code reactor}
  * @param failureHandler takes the replica out of service and restarts the engine; called on {@code
  *     reactor} when the database dies or stops responding
+ * @param replicas returns the current ones of the configuration
  * @param isReplica false if the engine's state is not that of the cluster of {@code certifier}
  */
 public record EngineContext(
@@ -31,6 +33,7 @@ public record EngineContext(
     MeterRegistry metrics,
     Consumer<Throwable> failureHandler,
     SessionDirectory sessions,
+    Supplier<List<NodeConfig>> replicas,
     boolean isReplica) {
   /** Creates the context of an engine that is no replica, and that no dispatcher uses. */
   public EngineContext(
@@ -50,6 +53,7 @@ public record EngineContext(
         metrics,
         failureHandler,
         new SessionDirectory(reactor, List::of),
+        List::of,
         false);
   }
 

@@ -4,10 +4,10 @@ import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.message.SequenceDefinition;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.changestream.SlotClient;
-import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.engine.postgres.catalog.RelationChanges;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.extension.ExtensionSurvey;
 import io.lazyrep.engine.postgres.pool.BackendSessions;
 import io.lazyrep.replica.activity.SessionDirectory;
 import io.lazyrep.replica.engine.EngineContext;
@@ -40,7 +40,7 @@ public final class AgentCalls {
   private final SessionDirectory sessionDirectory;
   private final BackendSessions backendSessions;
   private final CertifierClient certifier;
-  private final ClusterConfig cluster;
+  private final EngineContext context;
   private final Path socketDirectory;
   private final SequenceAllocator sequences;
   private final Counter plannedDraws;
@@ -52,7 +52,7 @@ public final class AgentCalls {
     this.backendSessions = backendSessions;
     sessionDirectory.setBackendSource(backendSessions::listActivities);
     certifier = context.certifier();
-    cluster = context.cluster();
+    this.context = context;
     this.socketDirectory = socketDirectory;
     sequences = context.createSequenceAllocator();
     plannedDraws = context.metrics().counter("lazyrep.postgres.planned_draws");
@@ -102,7 +102,16 @@ public final class AgentCalls {
   }
 
   SlotClient createSlotClient(SessionId session) {
-    return new SlotClient(certifier, cluster, session.getProcessId());
+    return new SlotClient(certifier, context.cluster(), session.getProcessId());
+  }
+
+  CompletableFuture<String> surveyExtension(String name, String defaultVersion) {
+    return ExtensionSurvey.askReplicas(
+        context.reactor(),
+        context.replicas().get().stream()
+            .filter(replica -> !replica.id().equals(context.node().id()))
+            .toList(),
+        new ExtensionSurvey.Question(name, defaultVersion));
   }
 
   BackendSessions getBackendSessions() {

@@ -179,6 +179,7 @@ public final class TransactionCalls {
               Long.parseLong(fields[1]),
               firstId -> reply.accept(Long.toString(firstId)));
       case "session" -> new SessionCalls(shared, session, listener).handleCall(fields, reply);
+      case "extension" -> shared.surveyExtension(fields[1], fields[2]).thenAccept(reply);
       case "slot" ->
           new SlotCalls(shared.createSlotClient(session), listener).handleCall(fields, reply);
       case "lock" ->

@@ -74,6 +74,7 @@ public final class SchemaInstaller {
           "client-context.sql",
           "held-cursors.sql",
           "in-place.sql",
+          "extensions.sql",
           "slots.sql",
           "publications.sql",
           "function-guards.sql",

@@ -3,7 +3,9 @@ package io.lazyrep.engine.postgres.server;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.storage.RecordFiles;
 import io.lazyrep.engine.postgres.config.PostgresInstallation;
+import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.engine.postgres.connection.Connector;
+import io.lazyrep.engine.postgres.extension.ExtensionControlFiles;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -91,8 +93,11 @@ public final class PostgresServer implements DatabaseServer {
     Files.deleteIfExists(data.resolve(PostmasterFile.NAME));
 
     Path socketDirectory = Files.createTempDirectory(Path.of("/tmp"), "lazyrep-socket-");
-    account.grantOwnership(socketDirectory);
     Map<String, String> parameters = ServerConfiguration.createParameters(cluster);
+    parameters.putAll(
+        ExtensionControlFiles.writeCopies(
+            installation, PostgresSettings.listExtensions(cluster), socketDirectory));
+    account.grantOwnership(socketDirectory);
     parameters.put("unix_socket_directories", socketDirectory.toString());
     // Full-page images are half of the WAL, so this also makes checkpoints rarer.
     if (installation.acceptsParameter("wal_compression", "lz4")) {

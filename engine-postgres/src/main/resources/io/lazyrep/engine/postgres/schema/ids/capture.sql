@@ -51,6 +51,17 @@ BEGIN
     RETURN new_ids;
 END $$;
 
+-- Returns id_maps without the tables that have only names and small numbers, such as PostGIS's spatial_ref_sys. An
+-- integer could hold an id of this server's counter, but a script has no reason to store one there.
+CREATE OR REPLACE FUNCTION lazyrep_internal.omit_plain_tables(id_maps jsonb) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN jsonb_set(id_maps, '{pg_class}', (id_maps -> 'pg_class') - ARRAY(
+        SELECT attrelid::text FROM pg_attribute
+        WHERE attrelid = ANY (lazyrep_internal.list_old_ids(id_maps -> 'pg_class')) AND attnum > 0
+        GROUP BY attrelid HAVING bool_and(atttypid = ANY ('{bool, int2, int4, text, varchar}'::regtype[]::oid[]))));
+END $$;
+
 -- Chooses the ids of the objects that the current command has created since the server's counter was at first_id.
 -- Returns them by key for the replicas, and as id_maps for this transaction. Each is null if it would be empty.
 CREATE OR REPLACE FUNCTION lazyrep_internal.choose_object_ids(
@@ -69,7 +80,7 @@ BEGIN
     SELECT jsonb_object_agg(object_key, new_ids[ordinal]),
         lazyrep_internal.build_id_maps(array_agg(catalog_id), array_agg(object_id), array_agg(new_ids[ordinal]))
     INTO ids_by_key, id_maps FROM lazyrep_internal.list_object_keys(objects);
-    IF command_tag ~ 'EXTENSION' AND lazyrep_internal.may_have_stored_ids(id_maps) THEN
+    IF command_tag ~ 'EXTENSION' AND lazyrep_internal.may_have_stored_ids(lazyrep_internal.omit_plain_tables(id_maps)) THEN
         ids_by_key := NULL;
         id_maps := NULL;
     ELSIF command_tag = 'ALTER TYPE' AND id_maps ? 'pg_enum' AND NOT lazyrep_internal.is_usable_enum_value(objects[1].object_id) THEN
