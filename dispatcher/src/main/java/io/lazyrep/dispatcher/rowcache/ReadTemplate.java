@@ -2,7 +2,6 @@ package io.lazyrep.dispatcher.rowcache;
 
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.SessionState;
-import io.lazyrep.core.scope.TableLayout;
 import io.lazyrep.dispatcher.model.ReportedParameters;
 import io.lazyrep.pgwire.BindArguments;
 import io.lazyrep.pgwire.WireFormat;
@@ -18,6 +17,8 @@ final class ReadTemplate {
   /** ParseComplete, BindComplete, CloseComplete, ParameterDescription and RowDescription. */
   private static final String FIXED_MESSAGE_TYPES = "123tT";
 
+  private static final int MAX_BYTES = 8 << 10;
+
   /** The parts of a template whose reads the cache can answer. */
   record Plan(RowQuery query, Operands operands, byte[] head, byte[] tail) {}
 
@@ -25,6 +26,7 @@ final class ReadTemplate {
   final String replicaId;
 
   final long timeNanos;
+  final ReadTemplates owner;
   final @Nullable Plan plan;
 
   private final SessionState state;
@@ -41,17 +43,25 @@ final class ReadTemplate {
 
   ReadTemplate(
       RowRead read,
-      TableLayout layout,
       ReportedParameters parameters,
       byte[] messages,
       String replicaId,
       long timeNanos) {
     this.replicaId = replicaId;
     this.timeNanos = timeNanos;
+    owner = read.templates;
     state = read.state;
     operations = List.copyOf(read.operations);
     resultFormats = getResultFormats(read.arguments);
-    plan = hasOneFullExecution() ? createPlan(read, layout, parameters, messages) : null;
+    plan = hasOneFullExecution() ? createPlan(read, parameters, messages) : null;
+  }
+
+  /** Whether the settings and the description that a template would retain are within a bound. */
+  static boolean isSmall(RowRead read, byte[] messages) {
+    return SessionState.countBytes(read.state.settings())
+            + SessionState.countBytes(read.state.startupParameters())
+            + skipMessages(messages, 0, FIXED_MESSAGE_TYPES)
+        <= MAX_BYTES;
   }
 
   private static List<Boolean> getResultFormats(@Nullable BindArguments arguments) {
@@ -68,8 +78,8 @@ final class ReadTemplate {
   }
 
   private static @Nullable Plan createPlan(
-      RowRead read, TableLayout layout, ReportedParameters parameters, byte[] messages) {
-    RowQuery query = RowQuery.create(read.select, layout, read.arguments, parameters);
+      RowRead read, ReportedParameters parameters, byte[] messages) {
+    RowQuery query = RowQuery.create(read.select, read.layout, read.arguments, parameters);
     Operands operands =
         query == null
             ? null

@@ -8,6 +8,8 @@ import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.routing.ReplicaPool;
 import io.lazyrep.dispatcher.rowcache.ReadTemplate.Plan;
 import io.lazyrep.dispatcher.rowcache.RowQuery.Access;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class RowReader {
   /** A rare statement starts no load, because its columns would enlarge every entry. */
   private static final int MIN_MISS_COUNT = 16;
+
+  /** For all shapes together. */
+  private static final int MAX_TEMPLATES = 1024;
 
   /** The object ids in {@code messages} are those of {@code replicaId}. */
   public record Result(String replicaId, byte[] messages) {}
@@ -26,6 +31,7 @@ public final class RowReader {
   private final ReplicaPool replicas;
   private final TransactionIds ids;
   private final LoadBudget budget = new LoadBudget();
+  private final Deque<ReadTemplate> latestTemplates = new ArrayDeque<>();
 
   // Each call reuses these.
   private final RowBuffer prefix = new RowBuffer();
@@ -143,10 +149,9 @@ public final class RowReader {
     }
     ReadTemplate template = findTemplate(read);
     if (template == null) {
-      if (read.templates.recordExecution()) {
-        read.templates.addTemplate(
-            new ReadTemplate(
-                read, read.layout, parameters, messages, replicaId, loop.getNanoTime()),
+      if (read.templates.recordExecution() && ReadTemplate.isSmall(read, messages)) {
+        addTemplate(
+            new ReadTemplate(read, parameters, messages, replicaId, loop.getNanoTime()),
             read.schemaVersion);
       }
     } else if (template.missCount < MIN_MISS_COUNT) {
@@ -154,6 +159,15 @@ public final class RowReader {
     } else if (template.plan != null && !template.isLoadRefused) {
       considerLoad(template, template.plan.query(), read);
     }
+  }
+
+  private void addTemplate(ReadTemplate template, long schemaVersion) {
+    if (latestTemplates.size() == MAX_TEMPLATES) {
+      ReadTemplate oldest = latestTemplates.removeFirst();
+      oldest.owner.removeTemplate(oldest);
+    }
+    latestTemplates.addLast(template);
+    template.owner.addTemplate(template, schemaVersion);
   }
 
   private void considerLoad(ReadTemplate template, RowQuery query, RowRead read) {
