@@ -57,6 +57,7 @@ final class ActiveSet {
   /** In the order of preference. */
   private List<Member> members = List.of();
 
+  private List<ReplicaConnection> alwaysCurrent = List.of();
   private int targetCount = 1;
   private int overloadedUpdateCount;
   private int underloadedUpdateCount;
@@ -66,7 +67,7 @@ final class ActiveSet {
       Predicate<NodeConfig> isRemote,
       Function<String, ReplicaConnection> connectionById) {
     Map<String, Integer> countsByHost = new HashMap<>();
-    members =
+    List<Member> configured =
         replicas.stream()
             .map(
                 replica ->
@@ -74,8 +75,15 @@ final class ActiveSet {
                         connectionById.apply(replica.id()),
                         countsByHost.merge(replica.host(), 1, Integer::sum) - 1,
                         isRemote.test(replica)))
-            .sorted(Comparator.comparing(Member::isRemote).thenComparingInt(Member::hostRank))
+            .sorted(Comparator.comparingInt(Member::hostRank))
             .toList();
+    alwaysCurrent = configured.stream().limit(MIN_CURRENT_COUNT).map(Member::connection).toList();
+    members = configured.stream().sorted(Comparator.comparing(Member::isRemote)).toList();
+  }
+
+  /** Whether no dispatcher of its zone lets {@code replica} be lazy. All event loops agree. */
+  boolean isAlwaysCurrent(ReplicaConnection replica) {
+    return alwaysCurrent.contains(replica);
   }
 
   /** In the order of preference. */

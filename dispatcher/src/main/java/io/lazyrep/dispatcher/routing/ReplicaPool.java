@@ -48,9 +48,6 @@ public final class ReplicaPool {
   /** A statement that usually takes longer gains more from a host of its own than a batch saves. */
   private static final long MIN_LONG_STATEMENT_NANOS = 10_000_000;
 
-  /** {@link #chooseByHash} prefers this many replicas of each host. */
-  private static final int HASHED_REPLICAS_PER_HOST = 4;
-
   /** The expected wait that sharing a packet is worth. See journal/separate-machines.md. */
   private static final long SHARED_PACKET_NANOS = 3_000_000;
 
@@ -222,8 +219,7 @@ public final class ReplicaPool {
 
   /**
    * Returns the healthy replica that rendezvous hashing gives {@code key} in every event loop. The
-   * first replicas of each host are preferred, as in {@link #choose}, because the others are cold.
-   * Reserved replicas rank last too.
+   * replicas that can be lazy rank last, as do reserved ones.
    */
   public @Nullable ReplicaConnection chooseByHash(long key, long nowNanos) {
 
@@ -233,7 +229,7 @@ public final class ReplicaPool {
       ReplicaConnection member = candidate.connection();
       long hash = Hashing.combine(key, member.getId().hashCode());
       long score =
-          candidate.hostRank() < HASHED_REPLICAS_PER_HOST && !member.isReserved()
+          activeSet.isAlwaysCurrent(member) && !member.isReserved()
               ? hash & Long.MAX_VALUE
               : hash | Long.MIN_VALUE;
       if (score >= bestScore && member.isHealthy(nowNanos)) {

@@ -2,6 +2,7 @@ package io.lazyrep.dispatcher.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.core.execution.ReplicaRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -88,6 +89,22 @@ class ActiveSetTest {
       cluster.runForMillis(1);
     }
     assertThat(cluster.getCount("delayed_updates")).isPositive();
+  }
+
+  @Test
+  void asksNoLazyReplicaForThePermitOfAContendedRow() {
+    startCluster(true);
+    List<TestClient> writers = IntStream.range(0, 6).mapToObj(index -> cluster.connect()).toList();
+    for (int table = 0; table < 20; table++) {
+      for (TestClient writer : writers) {
+        writer.startQuery("UPDATE table_" + table);
+      }
+      writers.forEach(writer -> assertThat(writer.awaitReady()).isEqualTo("C:UPDATE Z:I"));
+    }
+    assertThat(cluster.countRequests(ReplicaRequest.AcquirePermit.class)).isPositive();
+    assertThat(cluster.replicas.subList(4, 8))
+        .flatMap(replica -> replica.requests)
+        .noneMatch(ReplicaRequest.AcquirePermit.class::isInstance);
   }
 
   private void startCluster(boolean hasSeparateHosts) {
