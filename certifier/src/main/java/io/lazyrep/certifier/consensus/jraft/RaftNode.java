@@ -4,7 +4,6 @@ import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import io.lazyrep.certifier.consensus.Consensus;
 import io.lazyrep.certifier.consensus.restart.EntryId;
@@ -16,7 +15,6 @@ import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.runtime.StallDetector;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -92,7 +90,10 @@ public final class RaftNode implements PeerNetwork.Handler {
 
   public synchronized void propose(long term, byte[] data) {
     if (started != null) {
-      started.node().apply(new Task(ByteBuffer.wrap(data), this::onProposalDone, term));
+      NodeImpl node = started.node();
+      context
+          .workers()
+          .executeProposal(() -> NodeInternals.appendEntry(node, term, data, this::onProposalDone));
     }
   }
 
