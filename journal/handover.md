@@ -33,7 +33,7 @@ would race with that pre-vote. What JRaft 1.4.1's source shows:
 
 The first rule was 23 slow rounds of 64. At half the CPU that took 1.2 s, and the backlog lasted into the third second
 (read p99 281, 350 and 154 ms). The rule is now three eighths of 32 or of 64 rounds. To stay safe on a noisy machine, the opposite
-case is counted over 256 rounds, and must be five times rarer. Without that ratio, five of the eight simulations of uniform overload hand over.
+case is counted over 256 rounds, and must be five times rarer. Without that ratio and the following rule, five of the eight simulations of uniform overload hand over.
 The span of 23 rounds excludes a single pause.
 
 The pings cost about 0.04 cores in a cluster. A leader that is slow only toward the dispatchers is not detected, and neither is one

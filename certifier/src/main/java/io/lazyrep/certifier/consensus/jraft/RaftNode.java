@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import io.lazyrep.certifier.consensus.Consensus;
 import io.lazyrep.certifier.consensus.restart.EntryId;
@@ -15,6 +16,7 @@ import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.runtime.StallDetector;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -90,10 +92,7 @@ public final class RaftNode implements PeerNetwork.Handler {
 
   public synchronized void propose(long term, byte[] data) {
     if (started != null) {
-      NodeImpl node = started.node();
-      context
-          .workers()
-          .executeProposal(() -> NodeInternals.appendEntry(node, term, data, this::onProposalDone));
+      started.node().apply(new Task(ByteBuffer.wrap(data), this::onProposalDone, term));
     }
   }
 

@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class RaftWorkers extends ThreadPoolExecutor {
   private static final AtomicInteger GROUP_COUNT = new AtomicInteger();
-  private static final ThreadLocal<Boolean> IS_PROPOSING = ThreadLocal.withInitial(() -> false);
+  private static final String PROPOSAL_THREAD_PREFIX = "JRaft-NodeImpl-Disruptor";
 
   private final Executor dataReactor;
 
@@ -43,19 +43,9 @@ public final class RaftWorkers extends ThreadPoolExecutor {
     return groupId;
   }
 
-  /** Runs {@code proposal} on the data reactor, in place of JRaft's proposal thread. */
-  void executeProposal(Runnable proposal) {
-    dataReactor.execute(
-        () -> {
-          IS_PROPOSING.set(true);
-          proposal.run();
-          IS_PROPOSING.set(false);
-        });
-  }
-
   @Override
   public void execute(Runnable task) {
-    if (IS_PROPOSING.get()) {
+    if (Thread.currentThread().getName().startsWith(PROPOSAL_THREAD_PREFIX)) {
       dataReactor.execute(task);
     } else {
       super.execute(task);

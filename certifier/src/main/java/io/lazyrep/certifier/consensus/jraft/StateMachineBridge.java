@@ -19,14 +19,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** JRaft's view of the state machine. Runs on JRaft's state machine thread. */
 final class StateMachineBridge extends StateMachineAdapter {
   private static final int MAX_BATCH_BYTES = 256 * 1024;
-  private static final long FOLLOWER_APPLY_INTERVAL_NANOS = 16_000_000;
 
   private final RaftContext context;
   private final NodeImpl node;
@@ -70,9 +68,6 @@ final class StateMachineBridge extends StateMachineAdapter {
         batch = new ArrayList<>();
         batchBytes = 0;
       }
-    }
-    if (!node.isLeader(false)) {
-      LockSupport.parkNanos(FOLLOWER_APPLY_INTERVAL_NANOS);
     }
   }
 
