@@ -36,7 +36,7 @@ of 30 to 50 ms. In a warm run, the slow commits were slow replications, and coin
 
 ## What gained nothing
 
-One client that commits back to back, p50 in µs, and the cores at 16,000 per second. The variants alternated.
+One client that commits back to back, p50 in µs, and the cores at 16,000 per second. The variants alternated. Commit `0c7bd875` has their code.
 
 | variant | p50 | cores |
 |---|---|---|
