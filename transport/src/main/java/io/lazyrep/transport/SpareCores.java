@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** Whether this machine has cores that no process needs. */
-final class SpareCores {
+public final class SpareCores {
   /**
    * On fewer cores, the event loops of a few nodes could occupy all of them between two samples.
    */
@@ -27,7 +27,7 @@ final class SpareCores {
 
   private SpareCores() {}
 
-  static boolean exist() {
+  public static boolean exist() {
     return exist;
   }
 

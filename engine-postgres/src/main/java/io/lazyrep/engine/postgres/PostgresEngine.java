@@ -37,7 +37,6 @@ import io.lazyrep.engine.postgres.server.DatabaseServer;
 import io.lazyrep.engine.postgres.server.PostgresServer;
 import io.lazyrep.engine.postgres.server.PostmasterMonitor;
 import io.lazyrep.engine.postgres.server.ReloadMonitor;
-import io.lazyrep.engine.postgres.transaction.TransactionServices;
 import io.lazyrep.replica.engine.ChangeReport;
 import io.lazyrep.replica.engine.ChangeSource;
 import io.lazyrep.replica.engine.Engine;
@@ -331,15 +330,7 @@ public final class PostgresEngine implements Engine {
 
   @Override
   public CompletableFuture<Boolean> hasWriters(TableSet tables) {
-    TransactionServices services = getExecutor().getServices();
-    return services
-        .getPool()
-        .listWrittenRelations()
-        .thenApply(
-            oids ->
-                oids.stream()
-                    .map(services.getDatabase().getCatalog()::findRootName)
-                    .anyMatch(name -> name != null && tables.contains(name)));
+    return getExecutor().hasWriters(tables);
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TableReference;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.engine.postgres.analysis.SchemaFacts;
@@ -182,6 +183,18 @@ public final class TransactionExecutor {
     SessionState state = request.state();
     return indexChanges.advance(
         request, new AnalysisContext(services.findSettings(state, state.settings()), pool));
+  }
+
+  /** Implements {@code Engine.hasWriters}. */
+  public CompletableFuture<Boolean> hasWriters(TableSet tables) {
+    return sharing
+        .requireNativeLocks()
+        .thenCompose(ignored -> pool.listWrittenRelations())
+        .thenApply(
+            oids ->
+                oids.stream()
+                    .map(database.getCatalog()::findRootName)
+                    .anyMatch(name -> name != null && tables.contains(name)));
   }
 
   public long getOldestBuildVersion() {

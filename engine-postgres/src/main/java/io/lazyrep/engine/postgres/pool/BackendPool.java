@@ -212,6 +212,11 @@ public final class BackendPool {
     return countBackends(backend -> !backend.isIdle) > 0;
   }
 
+  /** The number of borrowers that have or await a backend. */
+  public int countUsers() {
+    return backends.size() - idleBackends.size() + getWaiterCount();
+  }
+
   public int getWaiterCount() {
     return autocommitWaiters.size() + interactiveWaiters.size();
   }

@@ -117,7 +117,7 @@ public final class GroupableTransaction implements EngineTransaction, SharedTran
 
   @Override
   public void enterLease(HomeContext context) {
-    sharing.onLeaseEntered();
+    sharing.requireNativeLocks();
     if (sharedTransaction != null) {
       sharedTransaction.enterLease(context);
     } else {

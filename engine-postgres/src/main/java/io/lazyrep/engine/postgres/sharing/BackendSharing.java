@@ -31,6 +31,13 @@ public final class BackendSharing {
   /** How long interactive transactions run alone after the last one has entered the lease. */
   private static final long LEASE_PAUSE_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /**
+   * A start counts towards the beginning of the sharing only while this many transactions have or
+   * await a backend. Fewer keep their backends' caches warm, and gain more from running in
+   * parallel.
+   */
+  private static final int MIN_BACKEND_USER_COUNT = 10;
+
   private final TransactionServices services;
   private final int thresholdPerSecond;
   private final SharingPredictor predictor;
@@ -103,7 +110,8 @@ public final class BackendSharing {
 
   private @Nullable SharingLane findBusyLane(SessionState state, boolean isCounted) {
     long nowNanos = services.getScheduler().getNanoTime();
-    if (isCounted || isForced()) {
+    boolean isConcurrent = services.getPool().countUsers() >= MIN_BACKEND_USER_COUNT;
+    if (isForced() || (isCounted && (isConcurrent || totalRate.isHigh(nowNanos)))) {
       totalRate.recordStart(nowNanos);
     }
     if (!totalRate.isHigh(nowNanos)) {
@@ -138,16 +146,17 @@ public final class BackendSharing {
   }
 
   /**
-   * Must precede the first run of a transaction under the lease. Such a run relies on the native
-   * locks of all local transactions, so it waits until the shared ones have taken theirs.
+   * Makes all open transactions take their native locks, on which the home relies, and completes
+   * once they have. A run under the lease waits for that by itself.
    */
-  public void onLeaseEntered() {
+  public CompletableFuture<Void> requireNativeLocks() {
     leasePauseEndNanos = services.getScheduler().getNanoTime() + LEASE_PAUSE_NANOS;
     if (!interactiveTransactions.isEmpty() && importsEnded.isDone()) {
       importsEnded = new CompletableFuture<>();
       services.getPool().getLockReleases().addRollback(importsEnded);
       List.copyOf(interactiveTransactions).forEach(SharedTransaction::requestImport);
     }
+    return importsEnded;
   }
 
   /** Returns false if {@code transaction} must run alone. Each can need a backend later. */

@@ -14,6 +14,10 @@ final class RunHistory {
   record Entry(ShareableRun statement, long dependencies, byte[] output) {}
 
   private static final int MAX_ENTRY_COUNT = Long.SIZE;
+
+  /** Long transactions save only CPU time, and would wait for each other while cores are idle. */
+  private static final int MAX_ENTRY_COUNT_WITH_SPARE_CORES = 8;
+
   private static final int MAX_BYTES = 128 << 10;
 
   /** Beyond this many in one transaction, repetitions cost more than a backend of its own. */
@@ -36,8 +40,8 @@ final class RunHistory {
   }
 
   /** Whether the transaction may remain shared for {@code statement}. */
-  boolean hasCapacity(ShareableRun statement) {
-    return entries.size() < MAX_ENTRY_COUNT
+  boolean hasCapacity(ShareableRun statement, boolean hasSpareCores) {
+    return entries.size() < (hasSpareCores ? MAX_ENTRY_COUNT_WITH_SPARE_CORES : MAX_ENTRY_COUNT)
         && byteCount + statement.countBytes() <= MAX_BYTES
         && repetitionCount + Long.bitCount(findDependencies(statement)) <= MAX_REPETITION_COUNT;
   }

@@ -20,6 +20,7 @@ import io.lazyrep.engine.postgres.transaction.SharedRunExecutor;
 import io.lazyrep.engine.postgres.transaction.TransactionServices;
 import io.lazyrep.replica.engine.HomeContext;
 import io.lazyrep.replica.engine.TransactionListener;
+import io.lazyrep.transport.SpareCores;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -154,7 +155,10 @@ public final class SharedTransaction {
   /** Returns null, and informs the predictor, if {@code run} needs a backend of its own. */
   private @Nullable ShareableRun classifyLaterRun(Run run) {
     ShareableRun next = ShareableRun.classify(run, start, getContext(), services);
-    if (next != null && canShare(next) && !next.needsNewSnapshot() && history.hasCapacity(next)) {
+    if (next != null
+        && canShare(next)
+        && !next.needsNewSnapshot()
+        && history.hasCapacity(next, !sharing.isForced() && SpareCores.exist())) {
       return next;
     }
     shape.recordFallback(

@@ -214,6 +214,13 @@ class SharedBackendTest {
   }
 
   @Test
+  void countsAsAWriterForAMigration() {
+    session.begin().query(ADD_FIRST);
+    assertThat(replica.await(() -> replica.engine.hasWriters(TableSet.of("public.items"))))
+        .isTrue();
+  }
+
+  @Test
   void abortsOneOfTwoWritersOfARowThatBothTakeTheirLocks() {
     List<Transaction> writers = List.of(session.begin(), replica.openSession().begin());
     SharingReplica.sendTogether(
