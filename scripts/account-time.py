@@ -2,7 +2,7 @@
 """Prints where the time of a running benchmark goes: CPU and run queues by role, and latency by stage.
 
 Usage: account-time.py DIRECTORY SECONDS. DIRECTORY contains the local cluster or the peer, and the driver's
-standard error as the file `progress`. The sample starts after the first measured second.
+standard error as the file `progress`. The sample starts with the next measured second.
 """
 
 import collections
@@ -102,10 +102,10 @@ def sample_machine():
 
 
 def wait_for_commit_counts(progress_path, second_count):
-    """Returns the commits of each measured second, once the driver has reported `second_count` seconds."""
+    """Returns the commits of each measured second, once the driver has reported at least `second_count` seconds."""
     while len(counts := re.findall(r"\d s: +([\d,]+) committed", progress_path.read_text())) < second_count:
         time.sleep(0.02)
-    return [int(count.replace(",", "")) for count in counts[:second_count]]
+    return [int(count.replace(",", "")) for count in counts]
 
 
 def print_roles(before, after, seconds, transaction_count):
@@ -141,9 +141,10 @@ def main(directory, seconds):
     progress_path = pathlib.Path(directory, "progress")
     wait_for_commit_counts(progress_path, 1)
     classes = classify_processes(directory)
-    wait_for_commit_counts(progress_path, 2)
+    start_second = len(wait_for_commit_counts(progress_path, 1)) + 1
+    wait_for_commit_counts(progress_path, start_second)
     machine, threads, metrics = sample_machine(), sample_threads(classes), sample_metrics(directory)
-    transaction_count = sum(wait_for_commit_counts(progress_path, 2 + seconds)[2:])
+    transaction_count = sum(wait_for_commit_counts(progress_path, start_second + seconds)[start_second:][:seconds])
     machine, last_threads, metrics = sample_machine() - machine, sample_threads(classes), sample_metrics(directory) - metrics
     print(f"sampled {seconds} s at {transaction_count / seconds:.0f} tx/s; cores of the machine:",
           ", ".join(f"{name} {total / seconds:.1f}" for name, total in machine.items()))
