@@ -348,18 +348,6 @@ public final class Attempt {
     }
   }
 
-  /** The client sees a finished writeset's output only after a verdict that confirms its epoch. */
-  void receiveDone(byte[] messages, Completion completion) {
-    if (heldReplies != null
-        && heldReplies.isEmpty()
-        && isUnderLease()
-        && completion.outcome() instanceof Outcome.Finished finished
-        && finished.writeset() != null) {
-      heldReplies = null;
-    }
-    deliverReply(() -> deliverDone(messages, completion));
-  }
-
   void deliverVerdict(Verdict verdict) {
     VerdictListener submitter = takeVerdictListener();
     isCommittedAtHome = verdict instanceof Verdict.Committed;

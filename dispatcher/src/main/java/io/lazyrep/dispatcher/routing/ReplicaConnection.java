@@ -438,7 +438,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
       schemaVersion = done.schemaVersion();
       Attempt attempt = attempts.get(done.attemptId());
       if (attempt != null) {
-        attempt.receiveDone(done.messages(), done.completion());
+        attempt.deliverReply(() -> attempt.deliverDone(done.messages(), done.completion()));
       }
     } else if (message instanceof ReplicaResponse.Heartbeat heartbeat) {
       onHeartbeat(heartbeat);
