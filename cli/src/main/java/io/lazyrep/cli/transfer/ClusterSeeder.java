@@ -82,7 +82,11 @@ public final class ClusterSeeder {
   public void seedCluster(
       StagingEngine engine, Map<String, Long> counters, boolean areCountersNewer)
       throws IOException {
-    CompletableFuture<Map<String, String>> pendingChecksums = engine.startChecksums();
+    Map<String, String> checksums;
+    try (var ignored =
+        new ProgressReporter("Computing the checksums of the copy", () -> "reading the tables")) {
+      checksums = engine.computeChecksums();
+    }
     LogPosition position = engine.getPosition();
     EngineImage image = engine.openImage();
     ImageManifest manifest;
@@ -93,11 +97,6 @@ public final class ClusterSeeder {
             () -> uploadedBytes.get() >> 20,
             image.getBaseFiles().stream().mapToLong(ImageFile::sizeBytes).sum() >> 20)) {
       manifest = uploadImage(image, position);
-    }
-    Map<String, String> checksums;
-    try (var ignored =
-        new ProgressReporter("Computing the checksums of the copy", () -> "reading the tables")) {
-      checksums = BlockingReactor.waitForResult(pendingChecksums);
     }
     Map<String, Long> seedCounters = new HashMap<>(counters);
     seedCounters.put(BackupCounters.SEED_VERSION, position.version());

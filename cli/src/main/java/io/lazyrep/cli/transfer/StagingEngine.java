@@ -74,13 +74,7 @@ public final class StagingEngine implements AutoCloseable {
   }
 
   Map<String, String> computeChecksums() {
-    return BlockingReactor.waitForResult(startChecksums());
-  }
-
-  /** Does not block. */
-  CompletableFuture<Map<String, String>> startChecksums() {
-    return loop.startStep(
-        () -> engine.openSnapshot().thenCompose(EngineSnapshot::computeChecksums));
+    return loop.runStep(() -> engine.openSnapshot().thenCompose(EngineSnapshot::computeChecksums));
   }
 
   EngineImage openImage() {
