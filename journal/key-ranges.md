@@ -43,3 +43,11 @@ closes a gap, so that holds for any keys. The layout of the keys (`KeyHasher`, `
 ## Cost
 
 A load of over a million rows into an unchanged table used to skip its keys. It now sends them while the replicas apply.
+
+## Measured
+
+At 5 GB beside 1,000 updates per second of other seats, in one run, an `UPDATE` of 2.6 million seats took 39 s and a `DELETE` 24 s. The longest other update
+took 46 and 40 ms, against 49 ms without a job. The deletion has 5.2 million keys, so its lock was ranges.
+
+With a window of 8,000 keys, `bench on-sale` ran at 1,500 per second on three replicas beside four jobs of 100,000 to 200,000 seats. One stayed open for 12 s,
+and one ran at `READ COMMITTED`. All four committed, and the benchmark had no error and no anomaly.
