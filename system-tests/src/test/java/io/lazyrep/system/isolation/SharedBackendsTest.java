@@ -61,9 +61,9 @@ class SharedBackendsTest {
       assertThat(sumMetric(cluster, "snapshot_imports")).isPositive();
       try (Connection client = cluster.connect()) {
         client.setAutoCommit(false);
-        Sql.execute(client, "UPDATE items SET amount = -1 WHERE id = 1");
+        Sql.execute(client, "UPDATE items SET amount = 1000 WHERE id = 1");
         String now = Sql.queryValue(client, "SELECT now()");
-        assertThat(readAmount(client, 1)).isEqualTo(-1);
+        assertThat(readAmount(client, 1)).isEqualTo(1000);
         assertThat(Sql.queryValue(client, "SELECT now()")).isEqualTo(now);
         client.commit();
       }

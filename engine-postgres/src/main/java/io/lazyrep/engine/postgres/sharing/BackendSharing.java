@@ -53,6 +53,7 @@ public final class BackendSharing {
   private final Counter segmentCounter;
   private final Counter snapshotCounter;
   private final Counter importCounter;
+  private final Counter soloCounter;
 
   /** Completes once {@code interactiveTransactions} is empty. */
   private CompletableFuture<Void> importsEnded = CompletableFuture.completedFuture(null);
@@ -70,6 +71,7 @@ public final class BackendSharing {
     statementCounter = context.metrics().counter("lazyrep.postgres.shared_statements");
     segmentCounter = context.metrics().counter("lazyrep.postgres.shared_round_trips");
     snapshotCounter = context.metrics().counter("lazyrep.postgres.shared_snapshots");
+    soloCounter = context.metrics().counter("lazyrep.postgres.sharing_declined");
     importCounter = context.metrics().counter("lazyrep.postgres.snapshot_imports");
   }
 
@@ -202,6 +204,10 @@ public final class BackendSharing {
 
   void recordSnapshot() {
     snapshotCounter.increment();
+  }
+
+  void recordSoloStart() {
+    soloCounter.increment();
   }
 
   void recordImport() {

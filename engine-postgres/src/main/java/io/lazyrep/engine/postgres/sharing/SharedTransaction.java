@@ -321,6 +321,7 @@ public final class SharedTransaction {
 
   private void runAlone() {
     state = State.ALONE;
+    sharing.recordSoloStart();
     closeExecutor();
     sharing.removeInteractive(this);
     history.addRun(statement, ReplyCollector.NO_MESSAGES);

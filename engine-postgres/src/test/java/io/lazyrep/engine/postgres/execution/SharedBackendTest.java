@@ -73,8 +73,7 @@ class SharedBackendTest {
 
   @Test
   void keepsItsSnapshotAndItsWritesOnItsOwnBackend() {
-    Transaction transaction = session.begin();
-    transaction.query(ADD_FIRST);
+    Transaction transaction = beginShared(ADD_FIRST);
     long snapshotVersion = replica.getVersion();
     session.query(ADD_SECOND);
     assertThat(transaction.query(READ_SECOND)).containsExactly("0");
@@ -101,9 +100,9 @@ class SharedBackendTest {
 
   @Test
   void abortsAWriterWhoseRowWasChangedBeforeItsImport() {
-    Transaction transaction = session.begin();
-    transaction.query(ADD_FIRST);
-    replica.commit(buildWriteset(ADD_FIRST), version -> {});
+    Writeset winner = buildWriteset(ADD_FIRST);
+    Transaction transaction = beginShared(ADD_FIRST);
+    replica.commit(winner, version -> {});
     assertThat(transaction.run(READ_FIRST).getSqlState()).isEqualTo("40001");
   }
 
@@ -134,11 +133,13 @@ class SharedBackendTest {
     slowRead.call(EngineTransaction::cancel);
     assertThat(slowRead.takeResult().getSqlState()).isEqualTo("57014");
 
-    session.query(ADD_FIRST);
-    holder.send(toQueries(slow), false);
-    TestReplica.waitUntil(() -> getCount("snapshot_imports") == 1);
-    holder.call(EngineTransaction::cancel);
-    assertThat(holder.takeResult().getSqlState()).isEqualTo("57014");
+    holder.call(EngineTransaction::abort);
+
+    long importCount = getCount("snapshot_imports");
+    Transaction slowHolder = beginShared(READ_FIRST).send(toQueries(slow), false);
+    TestReplica.waitUntil(() -> getCount("snapshot_imports") > importCount);
+    slowHolder.call(EngineTransaction::cancel);
+    assertThat(slowHolder.takeResult().getSqlState()).isEqualTo("57014");
   }
 
   @Test
@@ -154,9 +155,7 @@ class SharedBackendTest {
 
   @Test
   void asksForANewSnapshotBeforeAStatementThatReadsTheStartTime() {
-    Transaction transaction = session.begin();
-    transaction.query(READ_FIRST);
-    assertThat(transaction.run("SELECT now()").getOutcome())
+    assertThat(beginShared(READ_FIRST).run("SELECT now()").getOutcome())
         .isEqualTo(new Outcome.Aborted(Outcome.Aborted.NEEDS_OWN_SNAPSHOT));
 
     Transaction replay = session.begin();
@@ -205,8 +204,7 @@ class SharedBackendTest {
 
   @Test
   void takesItsLocksBeforeALeasedTransactionRuns() {
-    Transaction writer = session.begin();
-    writer.query(ADD_FIRST);
+    beginShared(ADD_FIRST);
     LeasedAttempt leased = new LeasedAttempt(replica, true, TableSet.ALL);
     assertThat(leased.transaction.run(READ_FIRST + " FOR UPDATE NOWAIT").getSqlState())
         .isEqualTo("55P03");
@@ -215,17 +213,14 @@ class SharedBackendTest {
 
   @Test
   void countsAsAWriterForAMigration() {
-    session.begin().query(ADD_FIRST);
+    beginShared(ADD_FIRST);
     assertThat(replica.await(() -> replica.engine.hasWriters(TableSet.of("public.items"))))
         .isTrue();
   }
 
   @Test
   void abortsOneOfTwoWritersOfARowThatBothTakeTheirLocks() {
-    List<Transaction> writers = List.of(session.begin(), replica.openSession().begin());
-    SharingReplica.sendTogether(
-        replica, () -> writers.forEach(writer -> writer.send(toQueries(ADD_FIRST), false)));
-    writers.forEach(Transaction::takeResult);
+    List<Transaction> writers = beginShared(ADD_FIRST, 2);
     new LeasedAttempt(replica, true, TableSet.ALL).transaction.query(READ_SECOND);
     assertThat(writers)
         .map(writer -> writer.run(READ_FIRST).getSqlState())
@@ -234,7 +229,7 @@ class SharedBackendTest {
 
   @Test
   void takesItsLocksWhileItIsIdle() throws IOException {
-    session.begin().query(ADD_FIRST);
+    beginShared(ADD_FIRST);
     BackendConnection superuser = replica.connectSuperuser();
     String locks = "SELECT FROM pg_locks WHERE relation = 'public.items'::regclass";
     TestReplica.waitUntil(() -> !replica.await(() -> superuser.query(locks)).rows().isEmpty());
@@ -285,6 +280,31 @@ class SharedBackendTest {
         });
     assertThat(transaction.run(READ_FIRST).getSqlState()).isEqualTo("40001");
     assertThat(session.query(READ_FIRST)).containsExactly("0");
+  }
+
+  private Transaction beginShared(String statement) {
+    return beginShared(statement, 1).get(0);
+  }
+
+  /** On a slow machine a segment can time out, so it tries until all have run it shared. */
+  private List<Transaction> beginShared(String statement, int transactionCount) {
+    List<Transaction> transactions = new ArrayList<>();
+    TestReplica.waitUntil(
+        () -> {
+          transactions.forEach(transaction -> transaction.call(EngineTransaction::abort));
+          transactions.clear();
+          long declinedCount = getCount("sharing_declined");
+          while (transactions.size() < transactionCount) {
+            transactions.add(replica.openSession().begin().send(toQueries(statement), false));
+          }
+          TestReplica.waitUntil(
+              () ->
+                  transactions.stream().allMatch(Transaction::hasResult)
+                      || getCount("sharing_declined") > declinedCount);
+          return getCount("sharing_declined") == declinedCount;
+        });
+    assertThat(transactions).map(each -> each.takeResult().getSqlState()).containsOnly("ok");
+    return transactions;
   }
 
   private Writeset buildWriteset(String statement) {

@@ -190,6 +190,10 @@ final class TestSession {
       return ((Outcome.Finished) send(List.of(), true).takeResult().getOutcome()).writeset();
     }
 
+    boolean hasResult() {
+      return !results.isEmpty();
+    }
+
     Result takeResult() {
       try {
         return Objects.requireNonNull(results.poll(30, TimeUnit.SECONDS), "the run has not ended");
