@@ -38,7 +38,8 @@ class Debezium:
             "slot.retry.delay.ms": 1000, "slot.max.retries": 90, "status.update.interval.ms": 500,
             "database.hostname": "127.0.0.1", "database.port": self.cluster.port, "database.user": "lazyrep",
             "database.password": PASSWORD, "database.dbname": "lazyrep", "database.sslmode": "disable",
-            "plugin.name": "pgoutput", "snapshot.isolation.mode": "repeatable_read", "schema.exclude.list": "lazyrep_internal"}
+            "plugin.name": "pgoutput", "snapshot.isolation.mode": "repeatable_read", "schema.exclude.list": "lazyrep_internal",
+            "database.initial.statements": "SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0"}
         with open(self.directory / "events", "a") as events, open(self.directory / "debezium.log", "a") as log:
             process = subprocess.Popen(
                 ["java", "-XX:TieredStopAtLevel=1", "-Xmx512m", "-cp", (self.directory / "classpath").read_text(),

@@ -35,7 +35,7 @@ ID_QUERY = """SELECT 'geometry'::regtype::oid, 'geography[]'::regtype::oid, 'vec
 
 @pytest.fixture
 def settings():
-    return {"postgres.bin_directory": os.environ["LAZYREP_EXTENSIONS_BIN"], "postgres.extensions": "postgis, vector"}
+    return {"postgres.bin_directory": os.environ["LAZYREP_EXTENSIONS_BIN"], "postgres.extensions": "postgis, vector, pgstattuple"}
 
 
 def check_cluster(cluster):
@@ -50,6 +50,7 @@ def test_replication_and_backup(settings, tmp_path):
     with Cluster(dispatchers=1, settings=settings) as cluster:
         for sql in SCHEMA:
             cluster.retry_transaction(sql)
+        cluster.retry_transaction("CREATE EXTENSION pgstattuple VERSION '1.4'; ALTER EXTENSION pgstattuple UPDATE")
         check_cluster(cluster)
 
         publish_all_tables(cluster, "")

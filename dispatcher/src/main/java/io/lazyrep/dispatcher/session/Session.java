@@ -88,7 +88,9 @@ final class Session implements Pipeline.Owner {
     this.input = input;
     this.output = output;
     ClusterAccess cluster = server.cluster;
-    SessionState state = new SessionState(roleKey, parameters.engineSettings(), Map.of(), Map.of());
+    SessionState state =
+        new SessionState(
+            roleKey, parameters.engineSettings(), parameters.createAssignments(), Map.of());
     cancelKey =
         server.registry.register(
             completion ->

@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The contents of a StartupMessage.
@@ -79,6 +81,16 @@ record StartupParameters(
         dispatcherSettings,
         protocolOptions,
         replication.equals("database"));
+  }
+
+  /**
+   * Returns the settings that count as assigned by {@code SET}. A subscriber's copy of a table can
+   * take hours, so it gets those by which pg_dump lifts the limit of a transaction's age.
+   */
+  Map<String, String> createAssignments() {
+    return Stream.of("statement_timeout", "idle_in_transaction_session_timeout")
+        .filter(name -> isReplication && !engineSettings.containsKey(name))
+        .collect(Collectors.toUnmodifiableMap(name -> name, name -> "0"));
   }
 
   /** Parses {@code -c name=value} and {@code --name=value}, where a backslash escapes a space. */

@@ -251,7 +251,11 @@ public final class SessionContext implements SessionAnalyses.NameContext {
   public void adoptDefaults() {
     replaceState(
         new SessionState(
-            state.user(), state.startupParameters(), Map.of(), Map.of(), state.variables()));
+            state.user(),
+            state.startupParameters(),
+            state.settings(),
+            Map.of(),
+            state.variables()));
   }
 
   /** Returns to the state of a new session, except for the locks. */
