@@ -25,12 +25,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SharedBackendsTest {
   @Test
   void historyIsValidWhileAReplicaIsRestarted() throws Exception {
-    // A lease would stop the sharing of interactive transactions on its replica.
+    // The other models use READ COMMITTED, whose leases draw interactive transactions to the home.
     TestCluster.Builder builder = createBuilder().set("dispatcher.contention_control", false);
     try (TestCluster cluster = builder.replicas(2).start()) {
       CheckSettings settings = new CheckSettings();
-      settings.models =
-          List.of(ModelKind.LIST_APPEND, ModelKind.BANK, ModelKind.UNIQUE, ModelKind.FOREIGN_KEY);
+      settings.models = List.of(ModelKind.LIST_APPEND, ModelKind.BANK);
       CheckReport report =
           FaultHistory.recordHistory(
               cluster,
@@ -47,9 +46,16 @@ class SharedBackendsTest {
   }
 
   @Test
-  void historyIsValidBesideLeases() throws Exception {
+  void historyOfAllModelsIsValidWhileAReplicaIsRestarted() throws Exception {
     try (TestCluster cluster = createBuilder().replicas(2).start()) {
-      FaultHistory.checkHistory(cluster, () -> cluster.waitForCommits(1000));
+      FaultHistory.checkHistory(
+          cluster,
+          () -> {
+            cluster.waitForCommits(500);
+            cluster.restart("replica-1");
+            cluster.waitUntilUp();
+            cluster.waitForCommits(500);
+          });
       assertThat(sumMetric(cluster, "shared_statements")).isPositive();
     }
   }
