@@ -13,13 +13,9 @@ final class CredentialLookup {
   private static final String QUERY =
       """
       SELECT rolpassword, role_key, coalesce(isfinite(rolvaliduntil), false),
-        (SELECT rolconnlimit FROM pg_roles r WHERE r.oid = pg_authid.oid)
-      FROM pg_authid JOIN lazyrep_internal.role_keys USING (oid)
-      WHERE convert_to(rolname, 'UTF8') = $1 AND rolcanlogin AND NOT rolsuper
-        AND oid NOT IN (TABLE lazyrep_internal.local_roles)
-        AND starts_with(rolpassword, 'SCRAM-SHA-256$')
-        AND coalesce(rolvaliduntil > clock_timestamp(), true)
-        AND has_database_privilege(oid, current_database(), 'CONNECT')
+        (SELECT rolconnlimit FROM pg_roles r WHERE r.oid = login_roles.oid)
+      FROM lazyrep_internal.login_roles JOIN lazyrep_internal.role_keys USING (oid)
+      WHERE convert_to(rolname, 'UTF8') = $1
       """;
 
   private CredentialLookup() {}

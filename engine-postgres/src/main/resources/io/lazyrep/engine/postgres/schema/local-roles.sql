@@ -33,6 +33,22 @@ EXCEPT SELECT role_id FROM lazyrep_internal.assigned_role_keys
 EXCEPT SELECT role_id FROM lazyrep_internal.role_origins WHERE kind = 'role' AND NOT is_local
 EXCEPT SELECT datdba FROM pg_database WHERE datname = current_database();
 
+-- The roles that can log in at a dispatcher now.
+CREATE OR REPLACE VIEW lazyrep_internal.login_roles AS
+SELECT oid, rolname, rolpassword, rolvaliduntil FROM pg_authid
+WHERE rolcanlogin AND NOT rolsuper AND oid NOT IN (TABLE lazyrep_internal.local_roles)
+    AND starts_with(rolpassword, 'SCRAM-SHA-256$') AND coalesce(rolvaliduntil > clock_timestamp(), true)
+    AND has_database_privilege(oid, current_database(), 'CONNECT');
+
+-- For the auth_query of a connection pooler. It returns no row for a role that cannot log in.
+CREATE OR REPLACE FUNCTION lazyrep_internal.get_verifier(role_name text) RETURNS TABLE (usename text, passwd text)
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT rolname::text, rolpassword FROM lazyrep_internal.login_roles WHERE rolname = role_name
+$$;
+
+REVOKE ALL ON FUNCTION lazyrep_internal.get_verifier FROM PUBLIC;
+GRANT EXECUTE ON FUNCTION lazyrep_internal.get_verifier TO pg_database_owner;
+
 -- Has a row if the cluster has no attached server. A role of formats 1 to 3 then gets a key, so that the
 -- checksums cover it. On an attached server, it could be a local role from before the upgrade.
 CREATE TABLE IF NOT EXISTS lazyrep_internal.adopts_old_roles ();
