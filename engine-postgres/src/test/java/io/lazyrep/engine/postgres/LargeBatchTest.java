@@ -46,6 +46,7 @@ class LargeBatchTest {
 
   @Test
   void appliesATruncationInTheMiddle() {
+    long oldVersion = PAIR.second.database.getPosition().version();
     commitOnFirst("UPDATE t SET note = 'lost'");
     commitOnFirst("TRUNCATE t");
     commitOnFirst("INSERT INTO t VALUES (1), (2)");
@@ -53,6 +54,7 @@ class LargeBatchTest {
     applyBatchToSecond();
     assertThat(PAIR.queryRows("SELECT id, note FROM t ORDER BY id"))
         .containsExactly("1|null", "2|kept");
+    assertThat(PAIR.second.database.isSnapshotValid(oldVersion, List.of("public.t"))).isFalse();
   }
 
   @Test
