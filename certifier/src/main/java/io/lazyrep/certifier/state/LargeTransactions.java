@@ -10,6 +10,7 @@ import io.lazyrep.core.writeset.Definitions;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,9 +38,12 @@ final class LargeTransactions {
     static final Image EMPTY = new Image(List.of());
   }
 
-  /** The stored form of the ranges, by id and table. */
-  record RangeImage(Map<Long, Map<String, KeyRanges.Image>> entries) {
-    static final RangeImage EMPTY = new RangeImage(Map.of());
+  /**
+   * The ranges of each entry of the {@link Image}, by table. An id is no key, because a late
+   * repetition of the first part opens a committed transaction again.
+   */
+  record RangeImage(List<Map<String, KeyRanges.Image>> entries) {
+    static final RangeImage EMPTY = new RangeImage(List.of());
   }
 
   /** Each open transaction takes a connection on every replica. */
@@ -84,12 +88,12 @@ final class LargeTransactions {
   private final List<Entry> committed = new ArrayList<>();
 
   LargeTransactions(Image image, RangeImage rangeImage) {
+    Iterator<Map<String, KeyRanges.Image>> entryRanges = rangeImage.entries().iterator();
     for (EntryImage stored : image.entries()) {
       Entry entry = new Entry(stored.largeId(), stored.clientId(), stored.changesSchema());
       entry.commandCount = stored.commandCount();
       entry.version = stored.version();
-      Map<String, KeyRanges.Image> ranges =
-          rangeImage.entries().getOrDefault(entry.largeId, Map.of());
+      Map<String, KeyRanges.Image> ranges = entryRanges.hasNext() ? entryRanges.next() : Map.of();
       stored
           .tables()
           .forEach(
@@ -280,12 +284,12 @@ final class LargeTransactions {
   }
 
   RangeImage exportRanges() {
-    Map<Long, Map<String, KeyRanges.Image>> entries = new LinkedHashMap<>();
+    List<Map<String, KeyRanges.Image>> entries = new ArrayList<>();
     for (Entry entry : streamEntries().toList()) {
       Map<String, KeyRanges.Image> tables = new LinkedHashMap<>();
       entry.tables.forEach(
           (table, lock) -> lock.exportRanges().ifPresent(ranges -> tables.put(table, ranges)));
-      entries.put(entry.largeId, tables);
+      entries.add(tables);
     }
     return new RangeImage(entries);
   }

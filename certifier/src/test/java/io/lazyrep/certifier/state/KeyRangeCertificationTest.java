@@ -62,6 +62,18 @@ class KeyRangeCertificationTest {
   }
 
   @Test
+  void snapshotKeepsTheRangesOfACommitWhoseFirstPartIsRepeated() throws IOException {
+    apply(new Command.RecordUpgrade());
+    TableAccess header = writeKeys(LongStream.empty());
+    addPart(1, 0, 0, header);
+    addPart(1, 1, 0, writeKeys(LongStream.range(0, 2 * WINDOW_KEYS)));
+    assertThat(commitLarge(1, 0)).isNull();
+    assertThat(addPart(1, 0, 0, header)).isNull();
+    restoreState();
+    assertThat(findCause(0, writeKey(7))).isEqualTo(Cause.CONFLICT);
+  }
+
+  @Test
   void scatteredKeysLockOnlyTheirClass() {
     apply(new Command.RecordUpgrade());
     LongStream rowKeys = new Random(0).longs(50_000).map(KeyClass.SCATTERED_ROW::createKey);
