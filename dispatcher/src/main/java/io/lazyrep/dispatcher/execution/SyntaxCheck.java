@@ -14,6 +14,7 @@ import io.lazyrep.sql.SqlScript;
 import io.lazyrep.sql.StatementKind;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -22,6 +23,9 @@ import java.util.function.Consumer;
  */
 public final class SyntaxCheck {
   public static final String SYNTAX_ERROR = "42601";
+
+  /** The server also converts the whole message to its encoding before it runs a statement. */
+  private static final Set<String> MESSAGE_ERRORS = Set.of(SYNTAX_ERROR, "22021", "22P05");
 
   /** Keeps the engine from treating the text as its first command. */
   private static final String PREFIX = "SHOW ALL;";
@@ -65,7 +69,7 @@ public final class SyntaxCheck {
   }
 
   private static Optional<SqlError> findSyntaxError(Outcome outcome) {
-    if (outcome instanceof Outcome.Failed failed && failed.sqlState().equals(SYNTAX_ERROR)) {
+    if (outcome instanceof Outcome.Failed failed && MESSAGE_ERRORS.contains(failed.sqlState())) {
       ErrorFields fields = DetachedRun.readFields(failed);
       if (!MULTIPLE_COMMANDS_ROUTINE.equals(fields.fields().get('R'))) {
         return Optional.of(fields.toSqlError());

@@ -141,6 +141,15 @@ class ExtendedProtocolDifferentialTest {
     }
   }
 
+  @Test
+  void aQueryMessageWithAnInvalidByteCommitsNothing() throws Exception {
+    try (WireSessionPair sessions = openCounters(EngineKind.POSTGRES)) {
+      assertThat(sessions.run("BEGIN; INSERT INTO counters VALUES (1, 0); COMMIT; SELECT '\u00ff'"))
+          .contains("E 22021");
+      assertThat(sessions.run("SELECT count(*) FROM counters")).contains("D 0");
+    }
+  }
+
   private static void compareChainedIsolation(String script, String defaultLevel, String otherLevel)
       throws Exception {
     for (String ending :
