@@ -19,7 +19,8 @@ bytes with 3 to 12 keys, 4 ms between entries, two barrier feeds at 690 rounds p
 | 100,000 | 11 / 27 | 1.7 / 14 | 3.6, 0.72 |
 
 The request loop is the limit, at five times the rate that 90,000 transactions per second need. 16,000 commits are 80,000 transactions, so
-the certifiers take 13 to 19 µs per transaction there. About half of that does not depend on the rate.
+the certifiers take 13 to 19 µs per transaction there. About half of that does not depend on the rate. Entries are now
+2 ms apart instead of 4, so they cost more than in this table.
 
 | part of the leader's CPU at 16,000 | share |
 |---|---|

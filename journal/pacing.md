@@ -22,7 +22,7 @@ would pass its wait on to all others.
 
 By Little's law, the time that a loop's batches are in progress, divided by the elapsed time, is its concurrency.
 `LatencyBudget` subtracts four, and spreads a share of the rest over the barriers and over the commits of the next 50 ms. The
-intervals end at 1.5 and 4 ms. The dispatcher sends the entry interval with each writeset, and the leader obeys the shortest
+intervals end at 0.75 and 2 ms. The dispatcher sends the entry interval with each writeset, and the leader obeys the shortest
 one. Both intervals count from the previous send, so a request after a pause never waits.
 
 Everything that others can wait for has the interval 0: a transaction at home, one with a permit or an advisory lock, a
@@ -31,6 +31,8 @@ contended one, and every command that is no writeset. It also takes the waiting 
 An interval only delays a send, so no guarantee depends on it or on a clock.
 
 ## Measurements
+
+The limits were 1.5 and 4 ms in this section, and [were halved later](#halving-the-limits).
 
 Ten cores, 4 replicas, scale 50, `--open-holds 2000`, a real disk. The variants alternate in one warm cluster, in windows
 of 2 or 3 s. CPU is in µs per transaction, without the compilers. Other work ran on the machine's remaining cores.
@@ -51,11 +53,11 @@ were not paced. With them, the rounds fell from 1,600 to 1,050 per second:
 | closed loop, with lazy replicas | per second | CPU |
 |---|---|---|
 | Confirmations not paced | 15,067; 17,058; 17,371 | 533; 479; 487 |
-| Paced, rounds 1.5 ms apart (chosen) | 16,249; 16,094; 18,344 | 489; 501; 447 |
+| Paced, rounds 1.5 ms apart | 16,249; 16,094; 18,344 | 489; 501; 447 |
 | 0.8 ms | 18,477; 17,537; 17,942 | 455; 458; 463 |
 | 2.5 ms | 16,470; 18,287; 17,727 | 499; 452; 469 |
 
-These four do not differ beyond the noise. The open loop decided for 1.5 ms:
+These four do not differ beyond the noise. The open loop spoke for 1.5 ms:
 
 | 10,000 per second offered | CPU | read p50 / p99, ms | update p50 / p99, ms |
 |---|---|---|---|
@@ -70,6 +72,28 @@ These four do not differ beyond the noise. The open loop decided for 1.5 ms:
 |---|---|---|
 | 32 connections | 10,989; 11,673; 11,204 | 13,289; 13,422; 11,088 |
 | 8 connections | 6,222; 6,220; 5,686 | 6,042; 6,295; 6,622 |
+
+Clients that wait for each other are unaffected (3 replicas):
+
+| closed loop, per second | no pacing | chosen |
+|---|---|---|
+| `counter`, 64 connections | 6,279; 6,634; 6,384 | 6,257; 6,220; 6,832 |
+| `transfers`, 32 connections | 756; 994; 824 | 819; 806; 845 |
+| `transfers` among 20 accounts at `READ COMMITTED`, 64 connections | 398; 484; 528 | 422; 550; 454 |
+| `browse`, 24 connections | 23,393; 25,844; 29,448 | 25,132; 26,224; 30,760 |
+
+## Halving the limits
+
+Once dispatchers answered most reads from cached rows, the barrier was most of a read's latency. `browse` with 160 connections in a
+closed loop then ran at 35,014, 34,234 and 35,966 per second, against 31,491 (still compiling), 40,654 and 42,922 without pacing. Its
+update p99 was 32 to 34 ms against 43 to 54.
+
+On 32 cores with 16 replicas, limits of 0.75 and 2 ms were no slower in the closed loop. In the open loop they shortened the mean barrier
+from 2.0 to 1.4 ms, and the certification from 5.1 to 3.3 ms. The update p99 was 25, 26 and 26 ms against 32 and 24.
+
+On saturated cores, a barrier of 4 ms consisted of 1.2 ms until its send, a round trip of 1.3 ms, 0.9 ms in the queue of its event loop, and 0.7 ms
+behind the round's other transactions. A scheduler slice of 100 µs for the certifiers' threads and the barrier thread (`sched_setattr`) shortened it
+there, from 4.0, 3.9 and 3.0 ms to 3.0, 3.1 and 2.4. On 32 cores it gained nothing: 52,000 and 64,000 per second against 62,000 and 68,000.
 
 ## Wrong guesses
 

@@ -10,8 +10,8 @@ package io.lazyrep.dispatcher.barrier;
  */
 public final class LatencyBudget {
   static final long WINDOW_NANOS = 50_000_000;
-  static final long MAX_ROUND_INTERVAL_NANOS = 1_500_000;
-  static final long MAX_ENTRY_INTERVAL_NANOS = 4_000_000;
+  static final long MAX_ROUND_INTERVAL_NANOS = 750_000;
+  static final long MAX_ENTRY_INTERVAL_NANOS = 2_000_000;
 
   /** The share of each of the two kinds of waits. */
   private static final double WAIT_SHARE = 0.4;

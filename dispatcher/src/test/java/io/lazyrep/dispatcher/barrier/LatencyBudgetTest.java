@@ -20,9 +20,9 @@ class LatencyBudgetTest {
   @Test
   void meanWaitsAreAShareOfTheLatencyThatEarnsBudget() {
     // Of 8 clients, 4 earn budget: a mean wait of 0.4 * 0.5 ms, and an interval of twice as much.
-    runWindow(8, MILLISECOND, 5, 100_000);
+    runWindow(8, MILLISECOND, 2, 100_000);
     assertThat(budget.allotRoundInterval()).isEqualTo(400_000);
-    assertThat(budget.allotEntryInterval()).isEqualTo(2 * MILLISECOND);
+    assertThat(budget.allotEntryInterval()).isEqualTo(800_000);
   }
 
   @Test
