@@ -19,6 +19,7 @@ import io.lazyrep.replica.engine.EngineImage;
 import io.lazyrep.replica.engine.EngineSnapshot;
 import io.lazyrep.replica.engine.EngineTransaction;
 import io.lazyrep.replica.engine.TransactionListener;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ final class FakeEngine implements Engine {
   LogPosition incompleteBatchEnd;
   boolean failsApply;
   boolean stallsApply;
+  Duration applyDuration = Duration.ZERO;
   boolean hasAbortedTransactions;
   int imageBytes;
   long imageBytesRead;
@@ -105,7 +107,7 @@ final class FakeEngine implements Engine {
           batchSizes.add(batch.size());
           position = batch.get(batch.size() - 1).getPosition();
         },
-        scheduler);
+        applyDuration.isZero() ? scheduler : task -> scheduler.schedule(applyDuration, task));
   }
 
   @Override

@@ -262,6 +262,19 @@ class ReplicaAgentTest {
     assertThat(certifier.isThrottled).isEqualTo(isDeferred);
   }
 
+  /** A batch takes 1.5 ms, so only a high rate of commits is worth waiting 15 ms for. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "5, 15"})
+  void anActiveReplicaDelaysItsBatchesOnlyUnderLoad(int commitsPerStep, int maxBatchSize) {
+    engine.applyDuration = Duration.ofNanos(1_500_000);
+    for (int step = 1; step <= 100; step++) {
+      startAttempt(step, 0);
+      IntStream.range(0, commitsPerStep).forEach(index -> certifier.commit("seats", false));
+      network.runFor(Duration.ofMillis(5));
+    }
+    assertThat(engine.batchSizes.subList(10, engine.batchSizes.size())).containsOnly(maxBatchSize);
+  }
+
   @Test
   void isNotLazyWhileAnotherDispatcherMayUseIt() {
     client.connect(ReplicaRequest.PROTOCOL, "replica-1", (source, message) -> {});

@@ -23,6 +23,9 @@ public final class ApplyPacing {
   /** Between these two, the interval is this multiple of the duration of the last batch. */
   private static final int INTERVAL_PER_DURATION = 10;
 
+  /** A smaller batch means a light load, at which no transaction should wait for a deferred one. */
+  private static final int MIN_LOADED_WRITESETS = 4;
+
   /** An idle replica may be needed at once, so it keeps a backlog of only about 15 ms of work. */
   private static final Limits IDLE = new Limits(Duration.ofMillis(150).toNanos(), 500, 1 << 20);
 
@@ -81,7 +84,7 @@ public final class ApplyPacing {
     return isLazy() ? StreamResponse.THROTTLE_FACTOR * intervalNanos : isIdle() ? intervalNanos : 0;
   }
 
-  void recordBatch(long durationNanos) {
+  void recordBatch(int writesetCount, long durationNanos) {
     int percent =
         MIN_LAZY_PERCENT
             + Math.floorMod(Hashing.combine(0, scheduler.getNanoTime()), 101 - MIN_LAZY_PERCENT);
@@ -90,10 +93,10 @@ public final class ApplyPacing {
             LAZY.intervalNanos() / 100 * percent,
             LAZY.writesetCount() / 100 * percent,
             LAZY.byteCount() / 100 * percent);
+    long scaledNanos =
+        writesetCount < MIN_LOADED_WRITESETS ? 0 : INTERVAL_PER_DURATION * durationNanos;
     activeIntervalNanos =
-        Math.max(
-            MIN_ACTIVE_INTERVAL_NANOS,
-            Math.min(MAX_ACTIVE_INTERVAL_NANOS, INTERVAL_PER_DURATION * durationNanos));
+        Math.max(MIN_ACTIVE_INTERVAL_NANOS, Math.min(MAX_ACTIVE_INTERVAL_NANOS, scaledNanos));
   }
 
   /**

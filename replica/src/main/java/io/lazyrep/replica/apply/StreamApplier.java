@@ -431,7 +431,7 @@ public final class StreamApplier implements CertifierClient.StreamListener {
         engine.apply(batch),
         () -> {
           if (!isStopped) {
-            pacing.recordBatch(scheduler.getNanoTime() - lastBatchNanoTime);
+            pacing.recordBatch(batch.size(), scheduler.getNanoTime() - lastBatchNanoTime);
             failures.recordApplied(last.version());
             listener.onApplied(last.version(), batch.size());
             if (incompleteBatchEnd != null) {
