@@ -80,6 +80,42 @@ of 4 s. CPU is in µs per transaction of the mix. All checks passed.
 A round trip had 7 statements in the first series, and 3.2 in the second. Fewer than one transaction in 2,000 imported its snapshot.
 Pacing saves at most 4 µs and adds a wait to each statement, so it was left out.
 
+## Other workloads, and when to share
+
+Three replicas on ten cores of a busy host, in alternating windows of 2 to 4 s. The first version shared above a rate alone.
+
+| per second | off | on | executing backends, off and on |
+|---|---|---|---|
+| 14 reads in a transaction, 8 clients, first version | 1,040, 1,198, 1,317 | 872, 1,018, 899 | |
+| The same, 32 clients | 1,483, 1,792, 1,739 | 1,765, 2,172, 1,988 | |
+| On-sale, 8 connections, first version | 6,317, 6,162, 7,503 | 5,843, 6,021, 6,486 | 115, 116, 92; 86, 77, 72 |
+| 14 reads, 8 clients, final: nothing is shared | 977, 1,082, 839 | 1,057, 961, 727 | |
+| On-sale with the simple protocol, 160 connections | 11,642, 10,762, 11,010 | 10,445, 12,066, 12,509 | 220, 251, 246; 192, 174, 173 |
+| `browse`, 160 connections | 37,252, 33,420, 37,610 | 36,467, 38,134, 42,056 | 35, 34, 32; 17, 19, 16 |
+| `counter`: nothing is shared | 6,382, 5,568, 6,320 | 5,765, 6,157, 5,749 | |
+| Autocommit `UPDATE … now()`, 64 clients | 7,486, 6,990, 7,087 | 8,269, 8,514, 7,460 | 227, 239, 245; 108, 118, 141 |
+| The same, 64 clients, first version | 8,582, 8,021, 7,710 | 8,142, 8,361, 7,996 | |
+| The same, 4 clients, first version | 1,808, 1,809, 2,213 | 1,746, 1,759, 2,342 | |
+
+With idle cores, statements that could run in parallel waited for each other. So sharing now begins only while ten backends are in use,
+and continues while the rate lasts. A machine with spare cores also shares no transaction of more than eight statements. That rule
+needs 16 cores, and was not measured. Neither was the gain for `DELETE`.
+
+An open loop at 15,000 per second had an update p99 of 63, 45 and 42 ms without sharing. With it that was 31 and 29 ms, and 38 in a
+window that worked off a backlog. A statement then waited 0.4 ms for its round trip, which took 1 ms, and 7% of the transactions waited
+2.7 ms for their version. A second open loop never caught up with the backlog of its cold start. Its backends took 145, 139 and 146 µs
+against 73, 69 and 54.
+
+## What the other tests found
+
+The engine's tests, three differential tests and five migration and lease tests also ran once with `postgres.sharing_threshold = 0`.
+
+- A migration waits for the home's open writers, which it finds in `pg_locks`. It missed the shared ones, and then lost to them.
+  That search now makes them import their snapshots first.
+- Twelve cases assume what sharing changes: ten have no dispatcher to move a transaction, and two expect a writer's native lock.
+- The history test first included models that use `READ COMMITTED`. Their leases drew the interactive transactions home, so that few
+  were shared. Those models now have a test of their own.
+
 ## What remains
 
 - **The condition of the capture trigger** costs 15 µs of the 80 of a shared `UPDATE`. The server parses it for each statement, and finds
