@@ -90,6 +90,7 @@ update p99 was 32 to 34 ms against 43 to 54.
 
 On 32 cores with 16 replicas, limits of 0.75 and 2 ms were no slower in the closed loop. In the open loop they shortened the mean barrier
 from 2.0 to 1.4 ms, and the certification from 5.1 to 3.3 ms. The update p99 was 25, 26 and 26 ms against 32 and 24.
+`browse` was not measured again with these limits.
 
 On saturated cores, a barrier of 4 ms consisted of 1.2 ms until its send, a round trip of 1.3 ms, 0.9 ms in the queue of its event loop, and 0.7 ms
 behind the round's other transactions. A scheduler slice of 100 µs for the certifiers' threads and the barrier thread (`sched_setattr`) shortened it
