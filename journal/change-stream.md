@@ -79,3 +79,8 @@ old row. Both would need a flag in the capture of rows, which is on the transact
 
 The figures are in [the manual](../docs/change-stream.md#measured). The first version met the goal of 24,000 transactions per
 second, so nothing was tuned. The subscriber's one apply worker is the limit with both publishers.
+
+The cost of a live consumer to commits is not established. One run, on a host that was busy with CI, alternated an on-sale without
+and with `pg_recvlogical`, which synchronized its output file on the cluster's disk. The overall p99 was 13.6, 14.8 and 28.1 ms
+without it, and 24.7, 31.2 and 32.5 ms with it. The lag was at most 1 s. A possible cause is that the stream makes a lazy replica
+apply eagerly. A second run without the synchronization did not get cores in time.
