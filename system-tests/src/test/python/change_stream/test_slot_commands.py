@@ -112,6 +112,20 @@ def test_only_replication_role_uses_slots(cluster):
     cluster.run_command("verify")
 
 
+def test_createrole_cannot_alter_replication_role(cluster):
+    cluster.execute(f"CREATE ROLE creator LOGIN CREATEROLE PASSWORD '{PASSWORD}';"
+                    f" CREATE ROLE warehouse LOGIN REPLICATION PASSWORD '{PASSWORD}'")
+    with contextlib.closing(cluster.connect(user="creator")) as connection:
+        for sql in ("ALTER ROLE warehouse PASSWORD 'other'", "ALTER ROLE warehouse RENAME TO other",
+                    "DO $$ BEGIN ALTER ROLE warehouse PASSWORD 'other'; END $$"):
+            assert find_error(connection, sql).startswith("42501"), sql
+        execute(connection, "CREATE ROLE ordinary; ALTER ROLE ordinary PASSWORD 'other'; DROP ROLE ordinary")
+    with contextlib.closing(cluster.connect(user="warehouse")) as connection:
+        execute(connection, "ALTER ROLE warehouse PASSWORD 'other'")
+    cluster.execute("ALTER ROLE warehouse NOLOGIN")
+    cluster.execute("DROP ROLE warehouse, creator")
+
+
 def test_slot_has_one_consumer(cluster):
     with Consumer(cluster):
         assert find_stream_error(cluster, dispatcher=2).pgcode == "55006"

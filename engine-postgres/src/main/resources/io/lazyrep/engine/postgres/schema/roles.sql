@@ -222,6 +222,25 @@ BEGIN
             AND setting = ANY (regexp_split_to_array(earlier.apply_sql, '[{,}]')));
 END $$;
 
+-- PostgreSQL 15 does not let CREATEROLE alter a role with the native REPLICATION attribute. Later versions require
+-- ADMIN OPTION on any role. old_state is a result of read_shared_objects.
+CREATE OR REPLACE FUNCTION lazyrep_internal.check_replication_roles(old_state jsonb) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF current_setting('server_version_num')::integer >= 160000 OR pg_has_role(session_user, 'pg_database_owner', 'MEMBER') THEN
+        RETURN;
+    END IF;
+    IF EXISTS (
+        SELECT FROM lazyrep_internal.shared_objects later
+        JOIN lazyrep_internal.replication_roles ON role_id::text = later.identity
+        JOIN jsonb_populate_recordset(NULL::lazyrep_internal.shared_objects, old_state) earlier USING (rank, identity)
+        WHERE rank = 1 AND later.apply_sql <> earlier.apply_sql AND later.role_name <> session_user
+            AND lazyrep_internal.is_own_row(later.catalog_id, later.row_id, later.row_xmin))
+    THEN
+        RAISE insufficient_privilege USING MESSAGE = 'must be the owner of the database to alter a role with REPLICATION';
+    END IF;
+END $$;
+
 -- The state that the log, and the statements that this transaction has recorded, establish.
 CREATE OR REPLACE FUNCTION lazyrep_internal.read_captured_shared_objects() RETURNS jsonb
 LANGUAGE plpgsql AS $$
@@ -289,6 +308,7 @@ BEGIN
     WHERE setting_name = 'local_preload_libraries'
         OR (setrole = 0 AND setting_name IN ('transaction_timeout', 'default_table_access_method'));
     PERFORM lazyrep_internal.check_stored_defaults(old_state);
+    PERFORM lazyrep_internal.check_replication_roles(old_state);
     PERFORM lazyrep_internal.record_table_names();
     interim_prefix := gen_random_uuid();
     FOR statement IN
