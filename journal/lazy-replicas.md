@@ -30,8 +30,8 @@ defers the links of the rest. µs per transaction with 8 replicas, in three roun
 
 - **The size follows the standing queue**, the median of the active replicas' mean queue lengths in two successive tenths of a second.
   The utilization of the agent's thread was rejected on paper: it misses long queries, disk reads and a replica's few cores.
-- **The interval** of an active replica is ten times the duration of its last batch, from 2 to 20 ms. At light load that is the
-  former 2 ms. Under load its batches grew to 27 writesets, and only transactions that wait start them earlier.
+- **The interval** of an active replica is ten times the duration of its last batch, from 2 to 20 ms. After a batch of under 4
+  writesets it is the former 2 ms (see "Other loads"). Under load its batches grew to 27 writesets, and only transactions that wait start them earlier.
 - **One fresh replica** gained nothing, and was not kept. The first transaction that overflows makes another replica fresh too.
   Routing only counts the time to apply the deferred writesets, so work whose required version is old goes to any active replica.
 - **Between hosts** at least three are active, so that a failure finds warm ones, and a statement that usually takes over 10 ms may
@@ -69,7 +69,11 @@ The first window of the second run is void, because of the fault under "What fai
 a replica applies in about 0.5 s. Each batch draws 70 to 100% of it, because replicas on one host would otherwise all apply at once.
 A standby keeps at most 500 writesets, or 15 ms of work.
 
-**Merging once for all replicas** was not built. The agent spends about 6 µs per writeset, of which 2.5 are merging and encoding. The backend's
+At scale 200, on 4 cores and with the chosen code, 2,000 per batch cost 23, 24 and 25 µs per writeset in the backend, and 27,000 cost 16, 16 and 17.
+With the agent that is 63, 72 and 71 ms/s against 66, 62 and 67. **So the gain of the deep batch is only about 6% there**, because the agent still loses
+most of it: a third of its time is collections, in a young generation of 48 MB. A larger one was not measured. 98% of the seats' updates stayed HOT.
+
+**Merging once for all replicas** was not built. The agent spends 6 to 9 µs per writeset, of which about 2.5 are merging and encoding. The backend's
 14 would stay. Replicas would need common batch boundaries, so all would apply at once, and the running hash could not verify what they get.
 
 **Other statements** were not tried again: [the earlier comparison](postgres-replay-cost.md) found 10% between all forms. The profile is
@@ -86,7 +90,44 @@ timers and the probe of its server. On a lazy one, all have an interval of 100 m
 | Without | 86, 76, 74, 76, 67, 63 | about 600 |
 | With | 56, 52, 60, 53, 49, 48 | 290 |
 
-One heartbeat per dispatcher instead of one per loop would need a hop between loops, for 60 packets per second. It was not built.
+The skipped probes and the slower heartbeats were not measured alone. One heartbeat per dispatcher instead of one per loop would need a hop between loops, for 60 packets per second. It was not built.
+
+## The cost of one more replica
+
+All CPU of the replicas that a larger cluster adds, divided by the rate. The totals of clusters of different sizes were not compared.
+
+| | µs per transaction |
+|---|---|
+| Before: replicas 5 to 8 of 8, at 12,900 per second | 33, 27, 24, 18 |
+| After: the mean of replicas 5 to 16 of 16, at 17,400 to 18,900 per second, in five windows | 6.4, 6.6, 5.7, 5.9, 6.3 |
+
+The aim of 5 is missed. About 1 µs of it is fixed cost, which shrinks with the rate. On 32 cores at 60,000 to 71,000 per second, the applying backends of
+16 replicas still took 81 to 100 µs, more than these figures predict. Contention for memory and parallel apply on starved cores are suspects, and neither was checked.
+
+## Other loads
+
+The former routing and pacing against the chosen ones, with 4 replicas, on a busy machine and while still compiling:
+
+| | former | chosen |
+|---|---|---|
+| Mean latency at 1,000 per second, ms | 2.2, 3.9, 2.1 | 4.1, 2.0, 1.5 |
+| Interactive transactions that waited for apply | 0% | 43%, 3%, 2% |
+| `browse`, per second | 10,800; 17,900; 20,800 | 15,100; 23,100; 23,700 |
+
+A batch that the machine had delayed stretched the interval at light load too. The limit of 4 writesets was added for that, and was not measured again.
+`counter`, 3 replicas and the simple protocol were not compared.
+
+## Failover
+
+One run with 5 replicas on 4 saturated cores, 48 connections in a closed loop, and exactly one active replica. No transaction failed.
+
+| killed | committed in the last second before, and in the following ones | worst update p99 |
+|---|---|---|
+| The active replica | 8,900; then 1,800, 1,800, 2,900, 3,200, and 5,700 after 11 s | 545 ms |
+| Then all but the lazy one, whose batches had 27,000 writesets | 5,700; then 700, 1,900, 4,600, 5,800 | 1,139 ms |
+
+The backlog cost about a second. The longer loss is most likely the price of packing itself: a standby has compiled little of the code that executes.
+A run with 16 replicas in an open loop is void, because it never left its cold start on a machine with a load average of 110.
 
 ## Lag
 
@@ -96,6 +137,8 @@ batch is due. Admission control ignores lazy replicas, which cannot serve fresh 
 have a version, so their polls end the laziness for 10 s.
 
 ## What failed
+
+The permits of contended rows were hashed over all hosts, so their holders would have waited for a lazy replica's backlog. They now use the first three replicas.
 
 With 16 replicas on 10 cores, the active set wandered over all of them for two minutes, and none became lazy: 652 to 804 µs, against 425
 afterwards. The avoidance of a [slow replica](slow-replicas.md) only ever grew, up to 2 s, in which 200 pings are sent. On a saturated host one of these
