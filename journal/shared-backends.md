@@ -55,6 +55,7 @@ Three things differ from a backend of one's own:
   Making all transactions import first was rejected: new backends wait for the change, so unrelated transactions would be aborted.
 - **The start time.** After an import, `now()` would be later than the snapshot, which is [a known bug](bug-now-follows-first-read.md),
   and no command can set it. So the transaction moves, as one with an early snapshot does, and a predictor makes that rare.
+  At first every stable function, `SET` and savepoint caused such a move, which gave needless `40001` errors to readers.
 
 A repetition can wait for a lock that it should have held. Its first limit was a timeout of 1 s, during which the holder could wait
 for the import at home. Now the agent asks the server for blockers every 50 ms.

@@ -312,6 +312,7 @@ public final class StatementAnalyzer {
           List.of(),
           true,
           true,
+          true,
           null,
           changes.createValidity(null),
           onlyTakesLocks);
@@ -343,6 +344,7 @@ public final class StatementAnalyzer {
         Objects.requireNonNullElse(catalog.get().findTableSet(tree.relations, false), tables),
         tree.locksRows,
         tree.writes,
+        tree.mayReadStartTime(),
         clause,
         changes.createValidity(definitions),
         false);

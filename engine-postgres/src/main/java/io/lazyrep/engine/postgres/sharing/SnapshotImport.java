@@ -8,7 +8,9 @@ import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.engine.postgres.analysis.ProfileCache;
+import io.lazyrep.engine.postgres.analysis.SettingChange;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
+import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.connection.ExecutionErrors;
 import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.engine.postgres.reply.ReplyCollector;
@@ -18,10 +20,12 @@ import io.lazyrep.engine.postgres.transaction.Run;
 import io.lazyrep.engine.postgres.transaction.TransactionServices;
 import io.lazyrep.replica.engine.HomeContext;
 import io.lazyrep.replica.engine.TransactionListener;
+import io.lazyrep.sql.StatementKind;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +34,15 @@ import org.jspecify.annotations.Nullable;
  * Continues a shared transaction on a backend of its own, which imports its snapshot and repeats
  * its completed runs. That restores its writes and its locks.
  *
- * <p>The new backend's transaction is younger than the snapshot. So a statement that can observe
- * it, as {@code now()} does, gets {@link Outcome.Aborted#NEEDS_OWN_SNAPSHOT} instead.
+ * <p>The new backend's transaction is younger than the snapshot. So a statement that can read its
+ * start time gets {@link Outcome.Aborted#NEEDS_OWN_SNAPSHOT} instead.
  */
 final class SnapshotImport implements TransactionListener {
   private static final Duration LOCK_CHECK_INTERVAL = Duration.ofMillis(50);
+
+  /** After a change of these, a statement can reach other code than its analysis has found. */
+  private static final Set<String> NAME_RESOLUTION_SETTINGS =
+      Set.of("search_path", "role", "row_security", SettingChange.ALL);
 
   private enum State {
     REPEATING,
@@ -78,12 +86,19 @@ final class SnapshotImport implements TransactionListener {
       if (entry != null) {
         StatementFacts facts = services.getAnalyzer().findFacts(entry.profile, context);
         boolean isPending = facts.equals(StatementFacts.UNKNOWN) && entry.profile.shape() != null;
-        if (!isPending && !facts.analysis().isGroupable()) {
+        if (!isPending && mayReadStartTime(entry.profile, facts)) {
           return true;
         }
       }
     }
     return run.hasRelativeTime();
+  }
+
+  private static boolean mayReadStartTime(StatementProfile profile, StatementFacts facts) {
+    SettingChange change = profile.settingChange();
+    return profile.kind() == StatementKind.SET
+        ? change != null && NAME_RESOLUTION_SETTINGS.contains(change.name())
+        : facts.mayReadStartTime();
   }
 
   void start(ExportedSnapshot snapshot, SharedTransaction.Owner owner) {
@@ -170,7 +185,7 @@ final class SnapshotImport implements TransactionListener {
         isSafe =
             isSafe.thenCombine(
                 services.getAnalyzer().analyze(entry.profile, shared.getContext()),
-                (wasSafe, facts) -> wasSafe && facts.analysis().isGroupable());
+                (wasSafe, facts) -> wasSafe && !mayReadStartTime(entry.profile, facts));
       }
     }
     isSafe = isSafe.exceptionally(failure -> false);

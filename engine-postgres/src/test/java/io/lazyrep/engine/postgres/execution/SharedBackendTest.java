@@ -22,6 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What happens to the transactions of a shared backend when one of them does something unusual. */
 class SharedBackendTest {
@@ -154,8 +156,23 @@ class SharedBackendTest {
   }
 
   @Test
-  void asksForANewSnapshotBeforeAStatementThatReadsTheStartTime() {
-    assertThat(beginShared(READ_FIRST).run("SELECT now()").getOutcome())
+  void keepsItsSnapshotForStatementsThatCannotReadTheStartTime() {
+    Transaction transaction = beginShared(READ_FIRST);
+    session.query(ADD_FIRST);
+    transaction.query("SELECT to_char(1, '9'), to_timestamp(0)::text");
+    transaction.query("SET LOCAL work_mem = '8MB'");
+    transaction.query("SAVEPOINT first");
+    assertThat(transaction.run(DUPLICATE).getSqlState()).isEqualTo("23505");
+    transaction.query("ROLLBACK TO first");
+    assertThat(transaction.query("SHOW lock_timeout")).containsExactly("0");
+    assertThat(transaction.query(READ_FIRST)).containsExactly("0");
+    assertThat(transaction.commit().getSqlState()).isEqualTo("ok");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"now()", "CURRENT_TIMESTAMP", "age(timestamp '2000-01-01')"})
+  void asksForANewSnapshotBeforeAStatementThatReadsTheStartTime(String expression) {
+    assertThat(beginShared(READ_FIRST).run("SELECT " + expression).getOutcome())
         .isEqualTo(new Outcome.Aborted(Outcome.Aborted.NEEDS_OWN_SNAPSHOT));
 
     Transaction replay = session.begin();
