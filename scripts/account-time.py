@@ -21,6 +21,7 @@ TIMERS = re.compile(
 COUNTERS = re.compile(
     r"(?m)^lazyrep_(?:dispatcher_(cached_reads|delayed_updates|failed_speculations|resends|retries)"
     r"|certifier_(barriers))_total (\S+)")
+APPLIED_VERSION = re.compile(r"(?m)^lazyrep_replica_applied_version (\S+)")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -79,19 +80,32 @@ def sample_threads(classes):
     return samples
 
 
-def sample_metrics(directory):
-    """Returns the sums over all dispatchers and certifiers. The peer has none."""
-    totals = collections.Counter()
+def fetch_metrics(directory, name_pattern):
+    """Yields the metrics of each node whose name matches. The peer has none."""
     for path in pathlib.Path(directory).glob("*/lazyrep.toml"):
         for name, node in tomllib.loads(path.read_text())["nodes"].items():
-            if not name.startswith("replica"):
+            if re.match(name_pattern, name):
                 with urllib.request.urlopen(f"http://{node['host']}:{node['http_port']}/metrics") as response:
-                    text = response.read().decode()
-                for entry_stage, statistic, stage, value in TIMERS.findall(text):
-                    totals[stage or entry_stage, statistic] += float(value)
-                for dispatcher_counter, certifier_counter, value in COUNTERS.findall(text):
-                    totals[dispatcher_counter or certifier_counter, "total"] += float(value)
+                    yield response.read().decode()
+
+
+def sample_metrics(directory):
+    """Returns the sums over all dispatchers and certifiers."""
+    totals = collections.Counter()
+    for text in fetch_metrics(directory, "dispatcher|certifier"):
+        for entry_stage, statistic, stage, value in TIMERS.findall(text):
+            totals[stage or entry_stage, statistic] += float(value)
+        for dispatcher_counter, certifier_counter, value in COUNTERS.findall(text):
+            totals[dispatcher_counter or certifier_counter, "total"] += float(value)
     return totals
+
+
+def print_lag(directory):
+    """A rate is sustainable only if the replicas without transactions keep up too."""
+    versions = [float(APPLIED_VERSION.search(text)[1]) for text in fetch_metrics(directory, "replica")]
+    if versions:
+        print(f"version {versions[0]:.0f}; thousands behind the first replica:",
+              *(f"{max(0, versions[0] - version) / 1000:.0f}" for version in versions[1:]))
 
 
 def sample_machine():
@@ -150,6 +164,7 @@ def main(directory, seconds):
           ", ".join(f"{name} {total / seconds:.1f}" for name, total in machine.items()))
     print_roles(threads, last_threads, seconds, transaction_count)
     print_metrics(metrics, seconds)
+    print_lag(directory)
 
 
 if __name__ == "__main__":

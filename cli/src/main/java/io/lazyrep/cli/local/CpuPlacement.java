@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 /**
  * Divides the cores among the nodes of a large local cluster, so that threads find warm caches and
  * do not queue behind those of other roles. In order, they go to the certifiers, the dispatchers,
- * the clients, the first replicas and the other replicas. See journal/one-machine-tuning.md.
+ * the clients, the first replicas and the other replicas. See journal/where-the-time-goes.md.
  */
 public record CpuPlacement(ClusterConfig cluster, List<Integer> cores) {
   private static final int MIN_CORE_COUNT = 24;
@@ -25,11 +25,11 @@ public record CpuPlacement(ClusterConfig cluster, List<Integer> cores) {
   private static final int CORES_PER_BUSY_REPLICA = 3;
 
   /** Where each share ends on a machine of {@link #REFERENCE_CORE_COUNT} cores. */
-  private static final int CERTIFIERS_END = 3;
+  private static final int CERTIFIERS_END = 2;
 
-  private static final int DISPATCHERS_END = 9;
-  private static final int CLIENTS_END = 13;
-  private static final int BUSY_REPLICAS_END = 28;
+  private static final int DISPATCHERS_END = 10;
+  private static final int CLIENTS_END = 14;
+  private static final int BUSY_REPLICAS_END = 26;
   private static final int REFERENCE_CORE_COUNT = 32;
 
   /** Returns nothing if the nodes of {@code cluster} may use all cores that this process may. */
@@ -78,8 +78,10 @@ public record CpuPlacement(ClusterConfig cluster, List<Integer> cores) {
         // Dispatchers prefer the first replicas of a host, so the others mostly just apply.
         int busyCount = (scale(BUSY_REPLICAS_END) - scale(CLIENTS_END)) / CORES_PER_BUSY_REPLICA;
         int start = scale(CLIENTS_END) + Math.min(rank, busyCount) * CORES_PER_BUSY_REPLICA;
-        yield cores.subList(
-            start, rank < busyCount ? start + CORES_PER_BUSY_REPLICA : cores.size());
+        // Those get one core each: Linux can leave most cores of a shared set idle.
+        yield rank < busyCount
+            ? cores.subList(start, start + CORES_PER_BUSY_REPLICA)
+            : List.of(cores.get(start + (rank - busyCount) % (cores.size() - start)));
       }
     };
   }
@@ -100,7 +102,7 @@ public record CpuPlacement(ClusterConfig cluster, List<Integer> cores) {
   }
 
   private int scale(int referenceIndex) {
-    return referenceIndex * cores.size() / REFERENCE_CORE_COUNT;
+    return Math.round((float) referenceIndex * cores.size() / REFERENCE_CORE_COUNT);
   }
 
   private static String formatList(List<Integer> cores) {
