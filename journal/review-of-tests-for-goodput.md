@@ -37,3 +37,5 @@ These risks are reasoned. None was observed.
 - The history of new tests outside the five commits above, and `CachedRowsModel`.
 - Product code, except for a few lines behind these verdicts.
 - Commits after 1b30f710.
+
+After this review, `test_mirrors_leave_no_trace` checks the committed version again.

@@ -1,8 +1,118 @@
 # Where the time goes in the on-sale
 
+## Method
+
+The full-size job is 16 PostgreSQL replicas, scale 200 and 512 connections in a closed loop with `--open-holds 4000`, all on one
+32-core VM. `scripts/account-time.py` reads each thread's running and runnable time from `schedstat`, and the stages from the
+metrics. The hosts are shared and differ: one build made 33,000 per second on an older host with 4.5 stolen cores, and 71,000 on a
+newer one with 0.7. So only alternating runs compare.
+
+The job is a stream of requests and has no phases that machines finish. The tables therefore give the typical and the slowest 1% of
+requests, and the replicas' lag shows which nodes are last.
+
+## The limit
+
+| part | µs per transaction | how it was counted |
+|---|---|---|
+| Driver | 37 | Its lowest measured cost. Two thirds are the kernel's. |
+| Dispatchers | 35 | 1.34 round trips to the client, each a `recv` and a `send` through the loopback stack: half of their lowest measured 68 |
+| Execution, with the agent | 30 | Estimate: 0.55 statements that no cache answers, at the 50 to 60 µs of a hot backend with shared round trips |
+| Certifiers | 10 | [Estimate](one-machine-tuning.md#roofline) |
+| Apply | 51 | 0.2 writesets, 16 times, at the [16 µs](lazy-replicas.md) of the deepest batch on a quiet core |
+| **Sum** | **163** | **196,000 per second** on 32 full cores |
+
+## Before the work on goodput (04edcc52)
+
+Three runs, alternately with the peer. The host stole 5.6 and 6.0 cores from the first pair, and 3.5 from the peer's second run.
+
+| | lazyrep | `remote_apply` |
+|---|---|---|
+| Per second | 29,572; 42,260; 45,373 | 43,273; 52,384; 65,855 |
+| µs per transaction | 623; 503; 479 | 414; 391; 356 |
+| Last run: reads, p50 and p99 in ms | 7.5, 27.8 | 0.4, 5.5 |
+| Updates | 18.0, 59.3 | 35.9, 49.9 |
+| `pay`, the slowest kind | 33.0, 64.3 | 37.5, 51.7 |
+| Cores computing (user); in the kernel, mostly sending; idle with disk requests; idle | 14.1; 7.9; 0.3; 6.4 | 14.4; 9.1; 0.0; 7.5 |
+
+That is 4.3 times the limit. The remaining 3 cores are interrupts and processes that the script does not attribute.
+
+| lazyrep's last run | µs running | of it user | µs runnable | busiest thread |
+|---|---|---|---|---|
+| Driver | 58 | 22 | 105 | 1% |
+| Dispatchers | 109 | 55 | 36 | 74% |
+| Certifiers | 45 | 21 | 44 | 43% |
+| Agents | 87 | 61 | 299 | 59% |
+| Executing backends | 122 | 99 | 180 | 4% |
+| Applying backends | 52 | 47 | 28 | 44% |
+
+A transaction took 11.3 ms on average. It waited 1.8 ms for its barrier, 6.4 ms for replicas and 0.8 ms for certification (4.2 ms in
+each fifth one). The slowest 1% are `pay` and `refund`, which queue at a replica three times and are then certified.
+
 ## Question for a second machine
 
-After the row cache, shared backends and lazy replicas, the closed loop on 32 cores leaves 6 to 9 of them idle, and a
-dispatcher still costs 108 µs per transaction. Runs on ten cores have other batch sizes and do not show either. Which stage
-limits the full-size job (16 replicas, 32 cores), and what do its threads execute? That needs profiles of one otherwise idle
-32-core machine, and the development machine runs the tests.
+After the row cache, shared backends and lazy replicas, the closed loop made 49,000 to 59,000 and left 6 to 9 cores idle. Runs on ten
+cores have other batch sizes and did not show why. Which stage limits the full-size job, and what do its threads execute? That needed
+profiles of one otherwise idle 32-core machine.
+
+**The dispatchers' event loops were the serial stage.** Pinned to six cores, the busiest ran 80% of the time. Unpinned, each ran 50%
+and was runnable for another 37%. A third of their samples is `send`, and no method of ours has 2%.
+
+| placement, switched in one warm cluster | per second | steal |
+|---|---|---|
+| None | 60,142; 61,574; 68,242 | 0.1 or less |
+| None, with short scheduler slices for the loops | 52,450; 63,720 | 0.1 or less |
+| Dispatchers on 10 cores, all replicas share 15 | 18,867; 29,908 | 0.4 or less |
+| The same, but five replicas share 10 cores and the rest 4 | 49,950; 80,767 | 0.2 or less |
+| The same, but four replicas have 3 cores each | 78,520; 84,456; 93,177 | 0.2 or less |
+
+**The last row is void as a result.** In its next run, two of the twelve replicas on the four shared cores had applied 618,000 and
+777,000 of 1,988,000 versions. Admission ignores replicas without transactions, and the driver checks replicas only at the end, so
+nothing reported it. They used 0.14 cores each although their cores had time left: this kernel leaves most of a shared affinity set
+idle. The runs at 04edcc52 have the same 0.14 cores and took 100 s longer than the peer's, so they very probably lagged too, as may
+earlier figures with this placement. Their lag was not recorded. The script now prints it.
+
+With one core for each two lazy replicas, the lag that the load had left stayed between 390,000 and 480,000 versions:
+
+| dispatchers' cores; busy replicas' cores; lazy replicas' cores | per second | steal |
+|---|---|---|
+| **8; four times 3; 6 (chosen)** | 53,493; 60,260; 71,254 | 3.1; 1.9; 0.7 |
+| 10; four times 2.5; 6 | 54,849; 60,460; 74,448 | 1.8; 1.6; 0.3 |
+| 10; five times 2; 6 | 57,494; 56,978; 65,990 | 2.0; 1.8; 0.5 |
+
+The first two are equal within the noise, and the first shares no core between busy replicas. Its cost is that the replica which
+replaces a failed one has half a core. A cluster that tests failover at its peak should set `node.pin_local_cores=false`.
+
+## After it
+
+The chosen row's third window, at 71,254 per second: 333 µs per transaction, and 2.8 times the limit.
+
+| role | driver | dispatchers | certifiers | agents | executing | applying |
+|---|---|---|---|---|---|---|
+| µs | 48 | 82 | 21 | 53 | 41 | 81 |
+
+The p99 was 18 ms for reads and 40 ms for updates. A barrier took 2.9 ms on average, a replica 2.7 and certification 5.8. The caches
+answered 72% of the transactions, and 6.8 cores were idle.
+
+## What stands in the way
+
+- **Apply, 16 times.** It is the largest part with the dispatchers. A lazy replica needs about 30 to 40 µs per writeset here, twice its
+  cost on a quiet core. Its samples are B-tree comparisons, pruning, buffer lookups and new pages, so memory is the likely reason.
+  Six cores carry twelve such replicas up to about 70,000 per second, where the lag began to grow.
+- **Latency, not cores.** 512 connections need a mean of 5.7 ms for 90,000 per second. Barriers take 2 to 3 ms also without pacing,
+  because a loop answers a round's waiters one by one, at about 25 µs for each `send`.
+- **The idle cores** are the slack of the shares. Sharing them made things worse, as above.
+
+## Tried without a gain
+
+| change | result |
+|---|---|
+| Transparent huge pages for heaps and `malloc` | 48,313 against 48,832, one run each |
+| JDK 25 with compact headers | 54,665 against 51,129, one run each; within the range of 51,000 to 59,000 that four unpinned runs had |
+| Six loops for each dispatcher instead of four, unpinned | 54,461 against 51,129, one run each |
+| Lazy replicas on all cores at idle priority | 20,000 to 27,000 on a host with steal. Each node is its own scheduler group, so the priority has no effect. |
+
+io_uring and the AOT cache were not tried. A dispatcher's initial heap rose to 256 MB, because its old generation was nearly full at
+128 MB and full collections of 83 to 118 ms had been seen. That change was not measured alone.
+
+Wrong guesses: that lazy apply had doubled the cost of apply, when it had only been measured with replicas that kept up for the first
+time; and that pacing explained the barrier's 3 ms.

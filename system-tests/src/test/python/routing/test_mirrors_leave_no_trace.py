@@ -25,6 +25,7 @@ def test_mirrors_leave_no_trace(cluster):
             execute(connection, "SELECT %s", (index,))
         execute(connection, "RESET lazyrep.replica")
         [(table_path,)] = cluster.execute("SELECT pg_relation_filepath('orders')", replica=2)
+        initial_version = cluster.get_committed_version()
         sold_count = 0
 
         def run_until_mirrored():
@@ -39,6 +40,7 @@ def test_mirrors_leave_no_trace(cluster):
 
         assert wait_until(run_until_mirrored, CONDITION_TIMEOUT_SECONDS), "no mirror has run"
 
+    assert cluster.get_committed_version() == initial_version + sold_count
     for replica in (1, 2):
         assert cluster.execute("SELECT sold, (SELECT count(*) FROM orders) FROM shows", replica=replica) == [(sold_count, 0)]
     count_locks_sql = "SELECT count(*) FROM pg_locks WHERE relation = 'orders'::regclass"

@@ -31,6 +31,9 @@ final class JvmOptions {
   /** The shortest pauses and the least memory while little data is live. */
   private static final List<String> SMALL_HEAP = List.of("-XX:+UseSerialGC", "-Xms128m", "-Xmn48m");
 
+  /** The serial collector grows a heap only after a full collection, which caches would cause. */
+  private static final List<String> CACHE_HEAP = List.of("-XX:+UseSerialGC", "-Xms256m", "-Xmn48m");
+
   /** Nodes that hold the same data would all run their full collections at the same time. */
   private static final List<String> LARGE_HEAP =
       List.of(
@@ -66,7 +69,7 @@ final class JvmOptions {
     if (extra.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       boolean holdsData =
           role == Role.CERTIFIER || (role == Role.REPLICA && engine == EngineKind.EMBEDDED);
-      options.addAll(holdsData ? LARGE_HEAP : SMALL_HEAP);
+      options.addAll(holdsData ? LARGE_HEAP : role == Role.DISPATCHER ? CACHE_HEAP : SMALL_HEAP);
       if (role == Role.CERTIFIER) {
         options.addAll(GROWTH_ON_DEMAND);
       }
