@@ -32,7 +32,7 @@ Three runs, alternately with the peer. The host stole 5.6 and 6.0 cores from the
 | Last run: reads, p50 and p99 in ms | 7.5, 27.8 | 0.4, 5.5 |
 | Updates | 18.0, 59.3 | 35.9, 49.9 |
 | `pay`, the slowest kind | 33.0, 64.3 | 37.5, 51.7 |
-| Cores computing (user); in the kernel, mostly sending; idle with disk requests; idle | 14.1; 7.9; 0.3; 6.4 | 14.4; 9.1; 0.0; 7.5 |
+| Cores computing (user); in the kernel, mostly sending; idle with disk requests; idle | 14.1; 7.9; 0.3; 6.4 | 14.5; 9.1; 0.0; 7.5 |
 
 That is 4.3 times the limit. The remaining 3 cores are interrupts and processes that the script does not attribute.
 
@@ -68,8 +68,8 @@ and was runnable for another 37%. A third of their samples is `send`, and no met
 **The last row is void as a result.** In its next run, two of the twelve replicas on the four shared cores had applied 618,000 and
 777,000 of 1,988,000 versions. Admission ignores replicas without transactions, and the driver checks replicas only at the end, so
 nothing reported it. They used 0.14 cores each although their cores had time left: this kernel leaves most of a shared affinity set
-idle. The runs at 04edcc52 have the same 0.14 cores and took 100 s longer than the peer's, so they very probably lagged too, as may
-earlier figures with this placement. Their lag was not recorded. The script now prints it.
+idle. At 04edcc52, [eleven replicas lagged too](#after-it-e08fef65), and so may those of all earlier figures with this placement.
+The script now prints the lag.
 
 With one core for each two lazy replicas, the lag that the load had left stayed between 390,000 and 480,000 versions:
 
@@ -82,22 +82,39 @@ With one core for each two lazy replicas, the lag that the load had left stayed 
 The first two are equal within the noise, and the first shares no core between busy replicas. Its cost is that the replica which
 replaces a failed one has half a core. A cluster that tests failover at its peak should set `node.pin_local_cores=false`.
 
-## After it
+## After it (e08fef65)
 
-The chosen row's third window, at 71,254 per second: 333 µs per transaction, and 2.8 times the limit.
+Three rounds of the old build, the peer and the new build, in that order. Only the third round had no steal. The closed loops have
+45 s of warm-up and last 11 s. Goodput is `--goodput --open-holds 2000` with steps of only 5 s. No run had an anomaly. The peer's
+processes are not pinned.
 
-| role | driver | dispatchers | certifiers | agents | executing | applying |
+| | 04edcc52 | `remote_apply` | e08fef65 |
+|---|---|---|---|
+| Stolen cores in the closed loop | 14.6; 0.0; 0.0 | 17.9; 8.4; 0.0 | 15.9; 1.0; 0.0 |
+| Closed loop, per second | 12,246; 46,205; 47,600 | 14,850; 38,779; 68,419 | 8,365; 48,529; 65,538 |
+| µs per transaction | 1,107; 451; 458 | 635; 468; 346 | 1,742; 448; 379 |
+| Versions that the last replica lacks, in thousands | 94 of 95; 352 of 353; 380 of 381 | none | 0 of 70; 52 of 396; 114 of 599 |
+| Goodput | not run | 2,427; 12,207; 52,961 | 299; 42,157; 46,925 |
+
+**The old build's rate is that of five replicas:** the other eleven had applied almost nothing of the run. With half of the cores
+stolen, the new build is the slowest of the three. In the third round it is at 3.0 times the limit, and 0.96 of the peer's rate.
+
+| the third round | driver | dispatchers | certifiers | agents | executing | applying |
 |---|---|---|---|---|---|---|
-| µs | 48 | 82 | 21 | 53 | 41 | 81 |
+| µs running | 49 | 97 | 24 | 60 | 54 | 91 |
+| Of it user | 20 | 55 | 14 | 47 | 49 | 86 |
+| µs runnable | 454 | 21 | 49 | 95 | 38 | 116 |
+| Busiest thread | 1% | 73% | 33% | 54% | 14% | 50% |
 
-The p99 was 18 ms for reads and 40 ms for updates. A barrier took 2.9 ms on average, a replica 2.7 and certification 5.8. The caches
-answered 72% of the transactions, and 6.8 cores were idle.
+17.9 cores computed, 7.2 were in the kernel, 0.1 waited for the disk and 5.8 were idle. The p50 and p99 were 4.0 and 18.2 ms for
+reads, and 16.5 and 45.7 ms for updates. A barrier took 3.0 ms on average, and certification 5.4. The last replicas are lazy ones that
+share a core: at this rate six cores barely carry twelve of them, and 11 s do not show that their lag stays bounded.
 
 ## What stands in the way
 
 - **Apply, 16 times.** It is the largest part with the dispatchers. A lazy replica needs about 30 to 40 µs per writeset here, twice its
   cost on a quiet core. Its samples are B-tree comparisons, pruning, buffer lookups and new pages, so memory is the likely reason.
-  Six cores carry twelve such replicas up to about 70,000 per second, where the lag began to grow.
+  Six cores carry twelve such replicas up to 60,000 to 70,000 per second.
 - **Latency, not cores.** 512 connections need a mean of 5.7 ms for 90,000 per second. Barriers take 2 to 3 ms also without pacing,
   because a loop answers a round's waiters one by one, at about 25 µs for each `send`.
 - **The idle cores** are the slack of the shares. Sharing them made things worse, as above.
