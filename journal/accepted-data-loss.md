@@ -21,7 +21,7 @@ The new history also reuses no term, so a client that knew a high term accepts t
 
 The id is the time of the command in seconds, because the lost disks may have been the only ones that
 knew the previous id. A cluster starts in history 0, so the first loss needs no correct clock. A
-second one gets an id above the surviving certifiers' history (bug-history-id-depends-on-clock.md).
+second one gets an id above the surviving certifiers' history (bugs/history-id-depends-on-clock.md).
 
 A dispatcher's event loop replaces all of its state instead of clearing each cache, so that a later
 cache cannot be forgotten. A replica that is cut off from the certifiers would still serve a

@@ -70,7 +70,7 @@ parallel batch, so the injected fault of `ParallelApplyFaultTest` had no effect 
 |---|---|---|
 | `BackupTest`, rebuild under load | The fixed rate, as above | Eight cores |
 | `BackupTest`, outvoted replica | A backup needs one witness. If the differing replica misses the 1 s deadline for offers, another confirms it, and nothing is rebuilt. Inferred from the log of one failure. | Open; it needs a stall of 1 s |
-| `AgentSettingsTest` on 18 | [The index's lease expired during its commit](bug-index-commit-outlasts-lease.md) | Fixed |
+| `AgentSettingsTest` on 18 | [The index's lease expired during its commit](bugs/index-commit-outlasts-lease.md) | Fixed |
 | `OnSaleTest`, pause | By reading: it waits for 50 commits, and its load ends after 8 s even if a starved cluster has made none | Eight cores |
 | `ContentionTest.aLockInTheLastBatch...`, `test_group_waits_for_unrelated_lock` | Not reproduced. They have deadlines of 3 minutes and 6 s. | Own cores |
 

@@ -4,8 +4,8 @@
 
 Conflict keys and versions name a partition or inheritance tree by its root. DDL on one member therefore took the root
 exclusively, and aborted the writers of all others. The dispatcher used to hide part of that with cluster-wide locks of the tree,
-which made DDL wait for [truncations](bug-parallel-restore-omits-partition.md) and for
-[`COPY`](bug-ddl-aborts-copy-into-partition-root.md). Four tests still showed a wait or an abort that one server does not have.
+which made DDL wait for [truncations](bugs/parallel-restore-omits-partition.md) and for
+[`COPY`](bugs/ddl-aborts-copy-into-partition-root.md). Four tests still showed a wait or an abort that one server does not have.
 Those locks went with the fences, and `PartitionLoadTest` then lost its loads to `CREATE INDEX` on a sibling again.
 
 ## Options

@@ -30,7 +30,7 @@ The rejected ones were only reasoned.
 - Equal results do not prove that the writer has lost no conflict: `UPDATE 1` is the same after another commit of the row.
   So the move ends with a request to the old attempt, once its replica has applied the new snapshot. The applier has aborted
   it by then if a row has changed.
-- An [earlier wait for writers](bug-writer-wait-regressions.md) gave timeouts that one server lacks. Trials therefore skip
+- An [earlier wait for writers](bugs/writer-wait-regressions.md) gave timeouts that one server lacks. Trials therefore skip
   `DO` blocks and maintenance options, and last 250 ms at least, in which idle writers move home. A writer that cannot move and
   has run unknown code still counts for all tables.
 - A wrong guess: I added the tables to the lease before the trial. After `55P03` and `ROLLBACK TO`, the next statement drained

@@ -17,7 +17,7 @@ previous transaction, with the status `I`. So the backend was lent inside a fail
 unsent or unread, and that no cancel signal is in flight. `continueRelease` takes one step towards that at a time: a Sync, the end
 of cancellation, or `ROLLBACK`. It closes a backend that has sent a reply without a request, whose cancel signal has failed, or
 that does not answer the Sync in time. The pool checks the predicate again when it lends. A backend that has run DDL and user code
-is closed too ([compiled routines](bug-routine-compiled-in-rolled-back-schema.md)).
+is closed too ([compiled routines](bugs/routine-compiled-in-rolled-back-schema.md)).
 
 ## Errors that waited for the client's next message
 

@@ -22,7 +22,7 @@ was no option: it ends at a PL/pgSQL call, and most statements first run before 
 
 Dynamic SQL can compute a name. Only a query takes `ACCESS SHARE` on a sequence, so the end of the
 trace refuses a transaction that holds that lock on a sequence which was not refreshed. Newer servers also lock for
-a dependency, so it [now requires a scan too](bug-sequence-dependency-refused.md).
+a dependency, so it [now requires a scan too](bugs/sequence-dependency-refused.md).
 
 ## Deferred triggers
 

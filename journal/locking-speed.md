@@ -60,7 +60,7 @@ A lock marker conflicts with its whole table. So `SKIP LOCKED` in a subquery at 
 
 ### Sequences
 
-A cache served only the transactions that began before its request, to keep [values in order](bug-sequence-order.md). **Invariant:** an
+A cache served only the transactions that began before its request, to keep [values in order](bugs/sequence-order.md). **Invariant:** an
 exclusive cache serves later ones too, and the certifier commits an invalidation with the next draw of anyone else. Every transaction
 that begins after that draw waits for the invalidation, as after `setval`.
 

@@ -6,7 +6,7 @@ The default of an identity column is a `NextValueExpr`, which calls no function 
 exchanged its native value for one of the log. To do so it had to infer which values were drawn and which were explicit,
 in 591 lines of SQL whose state a rollback could undo. Nested inserts stored duplicates, moved rows got another id, and
 a row could be routed to the partition of its native value. About a fifth of 93 random nested programs differed from
-PostgreSQL, and [each patch](bug-identity-after-nested-rollback.md) moved the errors elsewhere.
+PostgreSQL, and [each patch](bugs/identity-after-nested-rollback.md) moved the errors elsewhere.
 
 ## Options
 
@@ -78,4 +78,4 @@ table if it draws, like one whose key is drawn. The cost of that wait was not me
 ## Not changed
 
 A cache of the replica still serves only transactions that began before it was requested, so a short transaction
-[waits for a log entry](bug-sequence-order.md). Native leases work with any policy of the allocator.
+[waits for a log entry](bugs/sequence-order.md). Native leases work with any policy of the allocator.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Format 4 [renumbered new objects](bug-object-ids-differ.md) when replicas applied their DDL, from an id that came from the origin's clock.
+Format 4 [renumbered new objects](bugs/object-ids-differ.md) when replicas applied their DDL, from an id that came from the origin's clock.
 An id that the creating transaction stored, or that its driver cached, was wrong after the commit. Constraints, triggers, enum values and
 concurrently built indexes kept local ids, and an upgrade needed a manual call.
 
@@ -65,7 +65,7 @@ operator classes, whose cache is never invalidated.
 
 Without locks, autovacuum stored statistics under an old id, which a test found. A start therefore ends the workers after that commit.
 
-An [earlier attempt](bug-object-ids-differ.md#failed-attempts) included all types, and failed because stored arrays and composite values hold their ids.
+An [earlier attempt](bugs/object-ids-differ.md#failed-attempts) included all types, and failed because stored arrays and composite values hold their ids.
 This one changes no stored value, and so omits those types, and enum values.
 
 Routines, operators, roles and most enums were added later. Each has references that no foreign key of the catalogs lists:

@@ -4,7 +4,7 @@
 
 A restore replays the log, and a writeset of an older format can lack what that needs. Two cases were known, and `backup` called both good:
 
-- An update of formats 1 to 3 changes the inputs of a generated primary key, and [two rows can be meant](bug-recomputed-values-diverge.md).
+- An update of formats 1 to 3 changes the inputs of a generated primary key, and [two rows can be meant](bugs/recomputed-values-diverge.md).
 - A large transaction of formats 1 to 3 names a [role of only one server](local-roles.md).
 
 A cluster of format 4 can still have such a log. Each case was found by chance, so there can be more.

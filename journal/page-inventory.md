@@ -3,7 +3,7 @@
 ## Problem
 
 After a crash, only a B-tree said which pages a table must have. That check read one index of every table, missed tables without one,
-and did not run on attached servers ([bug-truncated-table-file.md](bug-truncated-table-file.md)).
+and did not run on attached servers ([bugs/truncated-table-file.md](bugs/truncated-table-file.md)).
 
 ## Options
 

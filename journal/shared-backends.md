@@ -53,7 +53,7 @@ Three things differ from a backend of one's own:
   native locks of its replica's other transactions: drains skip them. So a leased run waits until all have imported their snapshots.
 - **Schema changes.** The applier no longer aborts an idle reader. After a schema change the repetition compares the results.
   Making all transactions import first was rejected: new backends wait for the change, so unrelated transactions would be aborted.
-- **The start time.** After an import, `now()` would be later than the snapshot, which is [a known bug](bug-now-follows-first-read.md),
+- **The start time.** After an import, `now()` would be later than the snapshot, which is [a known bug](bugs/now-follows-first-read.md),
   and no command can set it. So the transaction moves, as one with an early snapshot does, and a predictor makes that rare.
   At first every stable function, `SET` and savepoint caused such a move, which gave needless `40001` errors to readers.
 

@@ -1,7 +1,7 @@
 """At snapshot isolation, a row lock whose text comes from a table does not exclude a transaction on another replica.
 
 Cause: only names and literals of code select the lease, which must precede the statement.
-See journal/bug-lock-leases-no-table.md.
+See journal/bugs/lock-leases-no-table.md.
 """
 
 import contextlib

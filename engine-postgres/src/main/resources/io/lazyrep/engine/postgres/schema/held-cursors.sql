@@ -1,6 +1,6 @@
 -- PostgreSQL runs the query of a new WITH HOLD cursor inside COMMIT, which follows the verdict and must not
 -- fail. So a transaction that is certified runs that query before its submission, and replaces the cursor with one
--- over the stored rows. See HeldCursors.java and journal/bug-failing-held-cursor-commits.md.
+-- over the stored rows. See HeldCursors.java and journal/bugs/failing-held-cursor-commits.md.
 --
 -- The query needs the client's role and search_path, so the functions that run it qualify every name.
 
