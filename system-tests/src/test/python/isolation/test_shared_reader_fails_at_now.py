@@ -3,12 +3,11 @@
 Trigger: a replica shares backends, a transaction that usually has only simple statements calls now(), and another session has
   changed a row that it has read.
 Cause: the start time of the shared transaction block is not the client's, and no command can set that of another backend. So
-  the transaction moves to a new snapshot, on which its earlier result differs.
+  the transaction moved to a new snapshot, on which its earlier result differed.
 """
 
 import pytest
 
-from support.known_issues import known_issue
 from support.nodes import get_metric
 from support.sql import execute, try_execute
 from support.waiting import wait_for_result
@@ -16,7 +15,6 @@ from support.waiting import wait_for_result
 READ = "SELECT amount FROM items"
 
 
-@known_issue(r"now\(\) in a read-only transaction: 40001", race="a slow first statement runs alone")
 @pytest.mark.cluster(replicas=1, dispatchers=1, settings={"postgres.sharing_threshold": 0})
 def test_shared_reader_calls_now(cluster):
     cluster.retry_transaction("CREATE TABLE items (id int PRIMARY KEY, amount int); INSERT INTO items VALUES (1, 0)")

@@ -46,16 +46,7 @@ public sealed interface Outcome {
    * The replica ended the whole transaction: it blocked the applier, exceeded a limit, was
    * cancelled before it started, or the engine failed. Codes 40001 and 57P03 allow a retry.
    */
-  record Aborted(SqlError error) implements Outcome {
-    /**
-     * The run can observe the start of its transaction, which the replica has shared with others.
-     * It has not run, and may follow a replay.
-     */
-    public static final SqlError NEEDS_OWN_SNAPSHOT =
-        SqlError.of(
-            SqlError.SERIALIZATION_FAILURE,
-            "could not serialize access because the statement needs a new snapshot");
-  }
+  record Aborted(SqlError error) implements Outcome {}
 
   /** The reply to a RollBack under the lease, if the attempt has had its locks until then. */
   record RolledBack() implements Outcome {}

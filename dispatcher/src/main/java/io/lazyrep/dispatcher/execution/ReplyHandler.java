@@ -99,12 +99,7 @@ final class ReplyHandler implements Attempt.Listener {
     output.addLastPart(messages);
     transaction.addRunNanos(cluster.getNanoTime() - source.getSentNanos());
     Outcome outcome = result.outcome();
-    if (outcome instanceof Outcome.Aborted aborted
-        && aborted.error().equals(Outcome.Aborted.NEEDS_OWN_SNAPSHOT)
-        && repeatability.canRunAgain()) {
-      transaction.getFreshness().recordUnrepeatableStep();
-      execution.runs.repeatAtBarrier();
-    } else if (outcome instanceof Outcome.Aborted aborted) {
+    if (outcome instanceof Outcome.Aborted aborted) {
       onReplicaAbort(source, aborted.error());
     } else if (outcome instanceof Outcome.LeaseRefused refused) {
       onLeaseRefused(source, refused.reason());

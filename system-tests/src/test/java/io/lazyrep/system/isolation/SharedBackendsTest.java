@@ -61,7 +61,7 @@ class SharedBackendsTest {
   }
 
   @Test
-  void keepsTransactionsApartAndMovesOneThatReadsItsStartTime() throws SQLException {
+  void keepsTransactionsApartAndContinuesOneThatReadsItsStartTime() throws SQLException {
     try (TestCluster cluster = createBuilder().replicas(1).start()) {
       assertThat(findAnomaly(cluster, 40, anomaly -> true)).isEmpty();
       assertThat(sumMetric(cluster, "snapshot_imports")).isPositive();

@@ -1,7 +1,6 @@
 package io.lazyrep.engine.postgres.analysis;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class QueryTree {
   /** Object ids below this one belong to initdb. */
   static final long FIRST_USER_OID = 16384;
-
-  /** The OIDs of now, transaction_timestamp and age with one time, which no release changes. */
-  private static final Set<Long> START_TIME_FUNCTIONS = Set.of(1299L, 2647L, 1386L, 2059L);
 
   private static final String SELECT_COMMAND = "1";
   private static final String WITH_TIES_OPTION = "1";
@@ -122,16 +118,8 @@ final class QueryTree {
 
   boolean hasSystemColumn;
 
-  /** Whether it has a keyword such as {@code CURRENT_TIMESTAMP}. */
-  private boolean hasValueFunction;
-
   /** Whether the last {@code commandType} field was that of a SELECT. */
   private boolean isInSelect;
-
-  /** Whether a built-in function of it can read the start time of its transaction. */
-  boolean mayReadStartTime() {
-    return hasValueFunction || !Collections.disjoint(functions, START_TIME_FUNCTIONS);
-  }
 
   /** Adds the references of {@code text}. */
   void scan(String text) {
@@ -156,7 +144,6 @@ final class QueryTree {
 
   private void addNode(String name) {
     hasOnConflict |= name.equals("ONCONFLICTEXPR");
-    hasValueFunction |= name.equals("SQLVALUEFUNCTION");
     hasIdentityDefault |= name.equals("NEXTVALUEEXPR");
     if (UNSTABLE_NODES.contains(name)) {
       hasUnstableNode = true;

@@ -312,7 +312,6 @@ public final class StatementAnalyzer {
           List.of(),
           true,
           true,
-          true,
           null,
           changes.createValidity(null),
           onlyTakesLocks);
@@ -344,7 +343,6 @@ public final class StatementAnalyzer {
         Objects.requireNonNullElse(catalog.get().findTableSet(tree.relations, false), tables),
         tree.locksRows,
         tree.writes,
-        tree.mayReadStartTime(),
         clause,
         changes.createValidity(definitions),
         false);

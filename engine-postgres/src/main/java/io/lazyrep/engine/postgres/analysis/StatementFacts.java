@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * @param queriedTables the tables of {@code analysis} without those that only foreign keys reach
  * @param mayLockRows whether it can lock a row that it does not write, other than by a foreign key
  * @param mayWriteRows whether it can write a row, directly or through other code
- * @param mayReadStartTime whether it can read the start time of its transaction
  * @param returningClause present if that clause would report every row that it writes or locks
  * @param onlyTakesAdvisoryLocks whether it is opaque only because it takes transaction-level
  *     advisory locks
@@ -21,7 +20,6 @@ public record StatementFacts(
     List<String> queriedTables,
     boolean mayLockRows,
     boolean mayWriteRows,
-    boolean mayReadStartTime,
     @Nullable ReturningClause returningClause,
     DefinitionChanges.Validity validity,
     boolean onlyTakesAdvisoryLocks) {
@@ -29,7 +27,6 @@ public record StatementFacts(
       new StatementFacts(
           Analysis.UNKNOWN,
           List.of(),
-          true,
           true,
           true,
           null,
@@ -43,7 +40,6 @@ public record StatementFacts(
           List.of(),
           false,
           false,
-          false,
           null,
           DefinitionChanges.Validity.PERMANENT,
           false);
@@ -54,7 +50,7 @@ public record StatementFacts(
    */
   public StatementFacts toLockCallFacts() {
     return new StatementFacts(
-        new Analysis(List.of(), false), List.of(), false, false, false, null, validity, true);
+        new Analysis(List.of(), false), List.of(), false, false, null, validity, true);
   }
 
   public boolean isPlainRead() {

@@ -93,7 +93,7 @@ public final class BackendCode {
   }
 
   /** {@code session} is null for a borrower that runs no user code. */
-  boolean acceptsSession(@Nullable SessionId session) {
+  public boolean acceptsSession(@Nullable SessionId session) {
     return exclusiveSession == null || session == null || exclusiveSession.equals(session);
   }
 

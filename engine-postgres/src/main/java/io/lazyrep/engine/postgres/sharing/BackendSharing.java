@@ -161,12 +161,12 @@ public final class BackendSharing {
     return importsEnded;
   }
 
-  /** Returns false if {@code transaction} must run alone. Each can need a backend later. */
+  /** Returns false if {@code transaction} must run alone. Each reserves a backend. */
   boolean tryAddInteractive(SharedTransaction transaction) {
     return services.getScheduler().getNanoTime() - leasePauseEndNanos >= 0
         && importsEnded.isDone()
         && !services.hasLeaseUsers()
-        && interactiveTransactions.size() + 1 < services.getPool().countUnusedCapacity()
+        && services.getPool().getWaiterCount() + 1 < services.getPool().countUnusedCapacity()
         && interactiveTransactions.add(transaction);
   }
 
@@ -187,7 +187,7 @@ public final class BackendSharing {
   }
 
   /** A future would hide {@code failure}, which is a bug. */
-  @Nullable Object rethrowInLoop(Throwable failure) {
+  @Nullable Void rethrowInLoop(Throwable failure) {
     services
         .getScheduler()
         .execute(

@@ -43,6 +43,7 @@ public final class SharedTransaction {
   private enum State {
     /** It waits for a segment. */
     WAITING,
+    /** It waits for the end of its segment, or for the block of its reserved backend. */
     RUNNING,
     /** It waits for its client. */
     IDLE,
@@ -72,6 +73,7 @@ public final class SharedTransaction {
   private @Nullable Run request;
 
   private @Nullable SharedBackend backend;
+  private @Nullable ReservedBackend reservation;
   private @Nullable SharedRunExecutor executor;
   private @Nullable SnapshotImport snapshotImport;
   private @Nullable SqlError abortError;
@@ -104,6 +106,9 @@ public final class SharedTransaction {
     if (shape.recordStart()
         && canShare(statement)
         && (!isInteractive || sharing.tryAddInteractive(this))) {
+      if (isInteractive) {
+        reservation = lane.getReservations().reserveBackend(this);
+      }
       lane.addTransaction(this);
     } else {
       runAlone();
@@ -161,10 +166,7 @@ public final class SharedTransaction {
         && history.hasCapacity(next, !sharing.isForced() && SpareCores.exist())) {
       return next;
     }
-    shape.recordFallback(
-        SnapshotImport.isKnownToObserveTransaction(run, getContext(), services)
-            ? Fallback.OBSERVING_RUN
-            : Fallback.UNSHAREABLE_RUN);
+    shape.recordFallback(Fallback.UNSHAREABLE_RUN);
     return null;
   }
 
@@ -239,9 +241,16 @@ public final class SharedTransaction {
     }
     history.addRun(statement, output);
     getBackend().addHolder(this);
+    Outcome outcome = completed.createOpenOutcome(statement.run());
+    Objects.requireNonNull(reservation).runAfterBlockStart(() -> completeRun(output, outcome));
+  }
+
+  private void completeRun(byte[] output, Outcome outcome) {
+    if (state != State.RUNNING) {
+      return;
+    }
     state = State.IDLE;
     request = null;
-    Outcome outcome = completed.createOpenOutcome(statement.run());
     if (isImportRequested) {
       importSnapshot();
     }
@@ -275,6 +284,7 @@ public final class SharedTransaction {
   private void finish(byte[] output) {
     state = State.FINISHING;
     releaseSnapshot();
+    endReservation();
     getExecutor()
         .buildWriteset()
         .handle(
@@ -323,6 +333,7 @@ public final class SharedTransaction {
     state = State.ALONE;
     sharing.recordSoloStart();
     closeExecutor();
+    endReservation();
     sharing.removeInteractive(this);
     history.addRun(statement, ReplyCollector.NO_MESSAGES);
     passRequestToSolo();
@@ -364,11 +375,23 @@ public final class SharedTransaction {
   /** Its own backend has all its locks, or its import has failed. */
   void onImportEnd() {
     releaseSnapshot();
+    endReservation();
     sharing.removeInteractive(this);
   }
 
-  void onObservingRun() {
-    shape.recordFallback(Fallback.OBSERVING_RUN);
+  /** Returns the backend whose block has its start time. The caller must become its borrower. */
+  PooledBackend takeReservedBackend() {
+    ReservedBackend taken = Objects.requireNonNull(reservation);
+    reservation = null;
+    return taken.takeBackend();
+  }
+
+  private void endReservation() {
+    ReservedBackend ended = reservation;
+    reservation = null;
+    if (ended != null) {
+      ended.endReservation();
+    }
   }
 
   /** Follows the end of the shared backend that it waits for, runs on, or has a snapshot on. */
@@ -426,7 +449,7 @@ public final class SharedTransaction {
     }
   }
 
-  private void abortWith(SqlError error) {
+  void abortWith(SqlError error) {
     if (state == State.ALONE) {
       owner.getSoloTransaction().abortWith(error);
     } else if (snapshotImport != null) {
@@ -476,7 +499,7 @@ public final class SharedTransaction {
     return snapshotVersion;
   }
 
-  AnalysisContext getContext() {
+  private AnalysisContext getContext() {
     return lane.getContext();
   }
 

@@ -23,6 +23,7 @@ final class SharingLane {
   private final Scheduler scheduler;
   private final AnalysisContext context;
   private final SharingRate rate;
+  private final BackendReservations reservations;
 
   /** The last one has received first runs most recently. */
   private final List<SharedBackend> backends = new ArrayList<>();
@@ -36,6 +37,7 @@ final class SharingLane {
     this.context = context;
     this.rate = rate;
     scheduler = sharing.getServices().getScheduler();
+    reservations = new BackendReservations(sharing, this);
   }
 
   void addTransaction(SharedTransaction transaction) {
@@ -133,6 +135,10 @@ final class SharingLane {
 
   boolean isEmpty() {
     return backends.isEmpty() && waiting.isEmpty();
+  }
+
+  BackendReservations getReservations() {
+    return reservations;
   }
 
   SharingRate getRate() {

@@ -14,9 +14,7 @@ final class SharingPredictor {
     /** An error or a large result, which probably depends on its parameters. */
     FAILED_RUN(8),
     /** It has been open for too long, or a later statement is not shareable. */
-    UNSHAREABLE_RUN(64),
-    /** A later statement can observe its transaction, so it has needed a new snapshot. */
-    OBSERVING_RUN(4096);
+    UNSHAREABLE_RUN(64);
 
     /** The number of transactions of the same shape that then run alone. */
     private final int soloCount;
@@ -44,8 +42,7 @@ final class SharingPredictor {
     }
 
     void recordFallback(Fallback fallback) {
-      // The replay that follows an observing run must run alone.
-      if (!isForced || fallback == Fallback.OBSERVING_RUN) {
+      if (!isForced) {
         remainingSoloCount = Math.max(remainingSoloCount, fallback.soloCount);
       }
     }
@@ -58,7 +55,7 @@ final class SharingPredictor {
   private final Map<Integer, Shape> interactiveShapes = new HashMap<>();
   private final boolean isForced;
 
-  /** With {@code isForced}, it predicts only the fallbacks that a client could notice. */
+  /** With {@code isForced}, it predicts no fallback. */
   SharingPredictor(boolean isForced) {
     this.isForced = isForced;
   }

@@ -7,12 +7,7 @@ import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.InjectedFault;
-import io.lazyrep.engine.postgres.analysis.ProfileCache;
-import io.lazyrep.engine.postgres.analysis.SettingChange;
-import io.lazyrep.engine.postgres.analysis.StatementFacts;
-import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.connection.ExecutionErrors;
-import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.engine.postgres.reply.ReplyCollector;
 import io.lazyrep.engine.postgres.transaction.ExportedSnapshot;
 import io.lazyrep.engine.postgres.transaction.PostgresTransaction;
@@ -20,29 +15,19 @@ import io.lazyrep.engine.postgres.transaction.Run;
 import io.lazyrep.engine.postgres.transaction.TransactionServices;
 import io.lazyrep.replica.engine.HomeContext;
 import io.lazyrep.replica.engine.TransactionListener;
-import io.lazyrep.sql.StatementKind;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Continues a shared transaction on a backend of its own, which imports its snapshot and repeats
- * its completed runs. That restores its writes and its locks.
- *
- * <p>The new backend's transaction is younger than the snapshot. So a statement that can read its
- * start time gets {@link Outcome.Aborted#NEEDS_OWN_SNAPSHOT} instead.
+ * Continues a shared transaction on its {@link ReservedBackend}, which imports its snapshot and
+ * repeats its completed runs. That restores its writes and its locks.
  */
 final class SnapshotImport implements TransactionListener {
   private static final Duration LOCK_CHECK_INTERVAL = Duration.ofMillis(50);
-
-  /** After a change of these, a statement can reach other code than its analysis has found. */
-  private static final Set<String> NAME_RESOLUTION_SETTINGS =
-      Set.of("search_path", "role", "row_security", SettingChange.ALL);
 
   private enum State {
     REPEATING,
@@ -79,28 +64,6 @@ final class SnapshotImport implements TransactionListener {
     this.history = history;
   }
 
-  /** Whether a statement of {@code run} can observe its transaction, by a completed analysis. */
-  static boolean isKnownToObserveTransaction(
-      Run run, AnalysisContext context, TransactionServices services) {
-    for (ProfileCache.Entry entry : run.entries()) {
-      if (entry != null) {
-        StatementFacts facts = services.getAnalyzer().findFacts(entry.profile, context);
-        boolean isPending = facts.equals(StatementFacts.UNKNOWN) && entry.profile.shape() != null;
-        if (!isPending && mayReadStartTime(entry.profile, facts)) {
-          return true;
-        }
-      }
-    }
-    return run.hasRelativeTime();
-  }
-
-  private static boolean mayReadStartTime(StatementProfile profile, StatementFacts facts) {
-    SettingChange change = profile.settingChange();
-    return profile.kind() == StatementKind.SET
-        ? change != null && NAME_RESOLUTION_SETTINGS.contains(change.name())
-        : facts.mayReadStartTime();
-  }
-
   void start(ExportedSnapshot snapshot, SharedTransaction.Owner owner) {
     if (state != State.REPEATING) {
       return;
@@ -112,6 +75,7 @@ final class SnapshotImport implements TransactionListener {
             start,
             this,
             (operations, finish) -> abortWith(ExecutionErrors.BLOCKED_APPLIER));
+    solo.adoptBackend(shared.takeReservedBackend());
     if (!InjectedFault.SKIP_SNAPSHOT_IMPORT.isEnabled()) {
       solo.importSnapshot(snapshot);
     }
@@ -163,7 +127,7 @@ final class SnapshotImport implements TransactionListener {
         getSolo().enterLease(pendingLease);
       }
       if (request != null) {
-        checkRequest(request);
+        passRequest(request);
       }
       shared.onImportEnd();
     }
@@ -172,42 +136,15 @@ final class SnapshotImport implements TransactionListener {
   void run(Run run) {
     request = run;
     if (state == State.IMPORTED) {
-      checkRequest(run);
+      passRequest(run);
     } else if (abortError != null) {
       reportAbort(abortError);
     }
   }
 
-  private void checkRequest(Run run) {
-    CompletableFuture<Boolean> isSafe = CompletableFuture.completedFuture(!run.hasRelativeTime());
-    for (ProfileCache.Entry entry : run.entries()) {
-      if (entry != null) {
-        isSafe =
-            isSafe.thenCombine(
-                services.getAnalyzer().analyze(entry.profile, shared.getContext()),
-                (wasSafe, facts) -> wasSafe && !mayReadStartTime(entry.profile, facts));
-      }
-    }
-    isSafe = isSafe.exceptionally(failure -> false);
-    if (isSafe.isDone() || getSolo().isAtHome()) {
-      // A run that has passed the gate of the home must reach the solo transaction at once.
-      passRequest(run, isSafe.getNow(false));
-    } else {
-      isSafe.thenAcceptAsync(canRun -> passRequest(run, canRun), services.getScheduler());
-    }
-  }
-
-  private void passRequest(Run run, boolean canRun) {
-    if (state != State.IMPORTED) {
-      return;
-    }
-    if (canRun) {
-      request = null;
-      getSolo().run(run.operations(), run.entries(), run.finishes());
-    } else {
-      shared.onObservingRun();
-      abortWith(Outcome.Aborted.NEEDS_OWN_SNAPSHOT);
-    }
+  private void passRequest(Run run) {
+    request = null;
+    getSolo().run(run.operations(), run.entries(), run.finishes());
   }
 
   void enterLease(HomeContext context) {

@@ -115,14 +115,17 @@ public final class OperationWriter {
         new SignatureWriter(services.getUserTypes(), context.settings(), backend, effects, replies);
   }
 
-  /** Begins the transaction block. */
+  /** Begins the transaction block, or sets the modes of an empty one that is open. */
   void writeBegin(SnapshotGuard guard, LockProtocol protocol) {
     snapshotGuard = guard;
     // A transaction mode is a parameter assignment, after which the ROLLBACK scans all parameters.
     boolean isReadOnlyByDefault =
         "on".equals(connection.getReportedParameters().get("default_transaction_read_only"));
-    String mode = start.isReadOnly() ? "BEGIN READ ONLY" : "BEGIN READ WRITE";
-    String command = start.isReadOnly() == isReadOnlyByDefault ? "BEGIN" : mode;
+    String mode = start.isReadOnly() ? " READ ONLY" : " READ WRITE";
+    String command =
+        connection.getTransactionStatus() == 'T'
+            ? "SET TRANSACTION" + mode
+            : start.isReadOnly() == isReadOnlyByDefault ? "BEGIN" : "BEGIN" + mode;
     if (start.isReadCommitted()) {
       command += " ISOLATION LEVEL READ COMMITTED";
       tracker = protocol.createTracker(backend);

@@ -95,6 +95,13 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
     importedSnapshot = snapshot;
   }
 
+  /** Must precede the first run. It continues the empty transaction block of {@code reserved}. */
+  public void adoptBackend(PooledBackend reserved) {
+    backend = reserved;
+    reserved.borrower = this;
+    use = Use.INTERACTIVE;
+  }
+
   @Nullable ExportedSnapshot getImportedSnapshot() {
     return importedSnapshot;
   }
@@ -149,7 +156,10 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
   }
 
   private void startRun() {
-    if (executor == null) {
+    if (executor == null && backend != null) {
+      changeState(TransactionState.ACQUIRING);
+      beginTransaction();
+    } else if (executor == null) {
       acquireBackend();
     } else if (!executor.mayTakeSnapshot() || !delayRun(findGateOpening(), this::startRun)) {
       executor.sendRun();

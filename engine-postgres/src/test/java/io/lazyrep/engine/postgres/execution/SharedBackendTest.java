@@ -156,11 +156,12 @@ class SharedBackendTest {
   }
 
   @Test
-  void keepsItsSnapshotForStatementsThatCannotReadTheStartTime() {
+  void keepsItsSnapshotAcrossSettingsAndSavepoints() {
     Transaction transaction = beginShared(READ_FIRST);
     session.query(ADD_FIRST);
     transaction.query("SELECT to_char(1, '9'), to_timestamp(0)::text");
     transaction.query("SET LOCAL work_mem = '8MB'");
+    transaction.query("SET LOCAL search_path = public, pg_catalog");
     transaction.query("SAVEPOINT first");
     assertThat(transaction.run(DUPLICATE).getSqlState()).isEqualTo("23505");
     transaction.query("ROLLBACK TO first");
@@ -170,25 +171,45 @@ class SharedBackendTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"now()", "CURRENT_TIMESTAMP", "age(timestamp '2000-01-01')"})
-  void asksForANewSnapshotBeforeAStatementThatReadsTheStartTime(String expression) {
-    assertThat(beginShared(READ_FIRST).run("SELECT " + expression).getOutcome())
-        .isEqualTo(new Outcome.Aborted(Outcome.Aborted.NEEDS_OWN_SNAPSHOT));
+  @ValueSource(strings = {"now()", "CURRENT_TIMESTAMP", "'now'::timestamptz", "read_start_time()"})
+  void keepsItsStartTimeAndItsSnapshot(String expression) {
+    session.query(
+        "CREATE FUNCTION read_start_time() RETURNS timestamptz LANGUAGE plpgsql"
+            + " AS 'BEGIN RETURN CURRENT_TIMESTAMP; END'");
+    session.analyze(READ_FIRST);
+    for (int round = 0; round < 5; round++) {
+      // Its reserved backend then serves one of the next transactions.
+      beginShared(READ_FIRST).commit();
+      BigDecimal earlier = readClock();
+      List<Transaction> transactions = beginShared(READ_FIRST, 3);
+      BigDecimal later = readClock();
+      session.query(ADD_FIRST);
+      for (Transaction transaction : transactions) {
+        String startTime =
+            transaction.query("SELECT extract(epoch FROM " + expression + ")").get(0);
+        assertThat(new BigDecimal(startTime)).isStrictlyBetween(earlier, later);
+        assertThat(transaction.query(READ_FIRST)).containsExactly(Integer.toString(round));
+        assertThat(transaction.commit().getSqlState()).isEqualTo("ok");
+      }
+    }
+  }
 
-    Transaction replay = session.begin();
-    replay.query(READ_FIRST);
-    assertThat(replay.query("SELECT now()")).hasSize(1);
+  @Test
+  void releasesReservedBackendsThatNoTransactionNeeds() throws IOException {
+    beginShared(READ_FIRST, 3).forEach(Transaction::commit);
+    BackendConnection superuser = replica.connectSuperuser();
+    String blocks = "SELECT FROM pg_stat_activity WHERE state = 'idle in transaction'";
+    TestReplica.waitUntil(() -> replica.await(() -> superuser.query(blocks)).rows().isEmpty());
   }
 
   @Test
   void beginsANewBlockForAnUpdateThatReadsTheStartTime() {
     String update = ADD_FIRST + " RETURNING extract(epoch FROM now())";
-    String clock = "SELECT extract(epoch FROM clock_timestamp())";
     session.analyze(update);
     for (int round = 0; round < 20; round++) {
       Transaction holder = session.begin();
       holder.query(READ_SECOND);
-      BigDecimal earlier = new BigDecimal(session.query(clock).get(0));
+      BigDecimal earlier = readClock();
       long sharedCount = getCount("shared_statements");
       List<Result> results = runTogether(READ_FIRST, update);
       assertThat(new BigDecimal(results.get(1).getRows().get(0))).isGreaterThan(earlier);
@@ -322,6 +343,10 @@ class SharedBackendTest {
         });
     assertThat(transactions).map(each -> each.takeResult().getSqlState()).containsOnly("ok");
     return transactions;
+  }
+
+  private BigDecimal readClock() {
+    return new BigDecimal(session.query("SELECT extract(epoch FROM clock_timestamp())").get(0));
   }
 
   private Writeset buildWriteset(String statement) {
