@@ -2,6 +2,8 @@ package io.lazyrep.bench;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -67,6 +69,13 @@ public final class BenchSettings {
       names = {"--goodput", "--search"},
       description = "Search for the highest rate that meets the limit.")
   public boolean searchGoodput;
+
+  @Option(
+      names = "--sweep",
+      split = ",",
+      paramLabel = "PER_SECOND",
+      description = "After the other steps, run an open loop at each of these rates.")
+  public List<Double> sweepRates = new ArrayList<>();
 
   @Option(
       names = "--limit-ms",
@@ -139,6 +148,10 @@ public final class BenchSettings {
       description = "Start the warm-up at this time, such as 2030-01-01T12:00:00Z.")
   public @Nullable Instant startAt;
 
+  boolean hasSeveralSteps() {
+    return searchGoodput || !sweepRates.isEmpty();
+  }
+
   Duration getTimeout() {
     if (timeoutSeconds > 0) {
       return Duration.ofSeconds(timeoutSeconds);
@@ -155,12 +168,13 @@ public final class BenchSettings {
     requireRange(
         "--connections",
         connections,
-        variant.usesMix() && (rate > 0 || searchGoodput) ? 2 : 1,
+        variant.usesMix() && (rate > 0 || hasSeveralSteps()) ? 2 : 1,
         10_000);
     requireRange("--update-connections", updateConnections, 0, connections - 1);
     requireRange("--active-connections", activeConnections, 0, 10_000);
     requireRange("--idle-connections", idleConnections, 0, 10_000);
     requireRange("--rate", rate, variant == Variant.BURST || rate != 0 ? 1 : 0, 10_000_000);
+    sweepRates.forEach(sweepRate -> requireRange("--sweep", sweepRate, 1, 10_000_000));
     requireRange("--overload-rate", overloadRate, overloadRate != 0 ? 1 : 0, 10_000_000);
     requireRange("--limit-ms", limitMs, 1, 100_000);
     requireRange("--duration", durationSeconds, 1, 7200);
@@ -181,6 +195,9 @@ public final class BenchSettings {
     refuseIf(
         searchGoodput && (rate > 0 || startAt != null),
         "--goodput chooses its own steps: omit --rate and --start-at");
+    refuseIf(
+        !sweepRates.isEmpty() && (variant == Variant.BURST || startAt != null),
+        "--sweep works neither with burst nor with --start-at");
     refuseIf(
         variant == Variant.BURST && startAt != null && overloadRate == 0,
         "burst with --start-at needs --overload-rate");

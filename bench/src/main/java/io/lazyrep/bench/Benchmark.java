@@ -1,5 +1,6 @@
 package io.lazyrep.bench;
 
+import io.lazyrep.bench.client.ReplicaLag;
 import io.lazyrep.bench.client.Session;
 import io.lazyrep.bench.client.SessionPool;
 import io.lazyrep.bench.client.Target;
@@ -22,6 +23,7 @@ import io.lazyrep.bench.workload.ReplicaComparison;
 import io.lazyrep.bench.workload.TransfersWorkload;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,10 +38,14 @@ public final class Benchmark {
   /** Sampling noise that the limit on changed rows tolerates, in standard deviations. */
   private static final double NOISE_TOLERANCE = 4;
 
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration LAG_POLL_INTERVAL = Duration.ofMillis(500);
+
   private final Target target;
   private final BenchSettings settings;
   private final BenchListener listener;
   private final SessionPool pool;
+  private final Session session;
   private final Checks checks = new Checks();
   private final List<StepResult> steps = new ArrayList<>();
   private final List<String> invalidReasons = new ArrayList<>();
@@ -53,6 +59,7 @@ public final class Benchmark {
     this.settings = settings;
     this.listener = listener;
     this.pool = pool;
+    session = pool.createSession();
   }
 
   /**
@@ -69,7 +76,6 @@ public final class Benchmark {
   }
 
   private BenchReport execute() throws SQLException, IOException, InterruptedException {
-    Session session = pool.createSession();
     session.connect();
     int scale = settings.scale;
     if (settings.variant.usesMix() || settings.variant == Variant.BEST_AVAILABLE) {
@@ -79,7 +85,7 @@ public final class Benchmark {
       scale = DataLoader.readScale(session);
     }
     if (!settings.loadOnly) {
-      Workload workload = createWorkload(session, scale);
+      Workload workload = createWorkload(scale);
       runSteps(workload);
       checkValidity(workload);
       listener.onProgress("checking the final state");
@@ -108,7 +114,7 @@ public final class Benchmark {
         invalidReasons);
   }
 
-  private Workload createWorkload(Session session, int scale) throws SQLException {
+  private Workload createWorkload(int scale) throws SQLException {
     var holdIds = new HoldIds(settings.driverIndex, Instant.now());
     return switch (settings.variant) {
       case ON_SALE, BURST ->
@@ -136,6 +142,10 @@ public final class Benchmark {
       if (settings.searchGoodput) {
         searchGoodput(driver, updateShare, peak.committedPerSecond());
       }
+    }
+    for (double rate : settings.sweepRates) {
+      runStep(
+          driver, LoadProfile.OpenLoop.createSteady(rate, updateShare), settings.durationSeconds);
     }
   }
 
@@ -182,6 +192,9 @@ public final class Benchmark {
 
   private StepResult runStep(LoadDriver driver, LoadProfile profile, int durationSeconds)
       throws SQLException, InterruptedException {
+    if (!steps.isEmpty() && steps.get(steps.size() - 1).hasLaggingReplica()) {
+      waitForReplicas();
+    }
     listener.onProgress(
         "step "
             + (steps.size() + 1)
@@ -194,9 +207,25 @@ public final class Benchmark {
         settings.idleSeconds > 0
             ? driver.runStepAfterIdleTime(profile, durationSeconds, settings.getTimeout())
             : driver.runStep(profile, durationSeconds, settings.getTimeout());
+    if (settings.hasSeveralSteps()) {
+      step = step.withReplicaLag(ReplicaLag.fetchVersionCount(session));
+    }
     steps.add(step);
     listener.onProgress(ReportFormatter.summarizeStep(step, settings.limitMs));
     return step;
+  }
+
+  /** Keeps the lag of an overload from failing the next step. After the timeout it does fail it. */
+  private void waitForReplicas() throws SQLException, InterruptedException {
+    listener.onProgress("waiting for the replicas to catch up");
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < CATCH_UP_TIMEOUT.toNanos()) {
+      Long versionCount = ReplicaLag.fetchVersionCount(session);
+      if (versionCount == null || versionCount <= StepResult.MAX_REPLICA_LAG_VERSIONS / 2) {
+        return;
+      }
+      Thread.sleep(LAG_POLL_INTERVAL.toMillis());
+    }
   }
 
   private void checkValidity(Workload workload) {

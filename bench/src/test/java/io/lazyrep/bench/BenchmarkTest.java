@@ -136,6 +136,50 @@ class BenchmarkTest {
   }
 
   @Test
+  void searchRejectsARateAtWhichAReplicaLags() throws Exception {
+    POSTGRES.execute(
+        """
+        CREATE SCHEMA lazyrep;
+        CREATE TABLE lazyrep.nodes (id text, role text, lag_versions bigint);
+        INSERT INTO lazyrep.nodes VALUES
+          ('lazy', 'replica', 0), ('active', 'replica', 5), ('unreachable', 'replica', NULL),
+          ('follower', 'certifier', 1000000)""");
+    settings.variant = Variant.COUNTER;
+    settings.searchGoodput = true;
+    settings.limitMs = 100_000;
+    settings.durationSeconds = 1;
+    BenchReport report =
+        runBenchmark(
+            POSTGRES.getTarget(),
+            line -> {
+              if (line.startsWith("step 2:")) {
+                POSTGRES.execute("UPDATE lazyrep.nodes SET lag_versions = 64001 WHERE id = 'lazy'");
+              } else if (line.equals("waiting for the replicas to catch up")) {
+                POSTGRES.execute("UPDATE lazyrep.nodes SET lag_versions = 0 WHERE id = 'lazy'");
+              }
+            });
+    List<StepResult> steps = report.steps();
+    assertThat(steps).extracting(StepResult::replicaLagVersions).startsWith(5L, 64_001L, 5L);
+    assertThat(steps.get(2).offeredPerSecond()).isLessThan(steps.get(1).offeredPerSecond());
+    assertThat(ReportFormatter.format(report))
+        .contains("replica lag 64,001 versions, over the limit");
+  }
+
+  @Test
+  void sweepRunsOneStepForEachRate() throws Exception {
+    BenchReport report =
+        Json.MAPPER.readValue(
+            executeOnSale(0, "--variant counter --rate 100 --sweep 50,200 --json"),
+            BenchReport.class);
+    assertThat(report.steps())
+        .extracting(StepResult::offeredPerSecond)
+        .containsExactly(100.0, 50.0, 200.0);
+    assertThat(report.steps()).extracting(StepResult::replicaLagVersions).containsOnlyNulls();
+    assertThat(executeOnSale(2, "--sweep 50,0"))
+        .contains("--sweep must be from 1 to 10000000, but is 0");
+  }
+
+  @Test
   void detectsLostOrders() throws Exception {
     assertThat(findAnomalyKinds(executeBeforeFinalChecks("TRUNCATE payments, orders")))
         .containsExactly("wrong_final_order", "wrong_sold_seats");

@@ -146,7 +146,8 @@ final class StepRecorder {
         updates,
         transactions,
         new TreeMap<>(errors),
-        results);
+        results,
+        null);
   }
 
   private static Latency summarizeLatencies(

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of a benchmark.
  *
- * @param steps every step in order; only a goodput search has several
+ * @param steps every step in order; only a goodput search or a sweep has several
  * @param reportedStep index in {@code steps} of the step that the figures come from
  * @param goodput result of a goodput search, 0 if no rate met the limit or there was an anomaly;
  *     null without a search

@@ -47,7 +47,7 @@ public final class ReportFormatter {
   public static String summarizeStep(StepResult step, double limitMs) {
     return String.format(
         Locale.ROOT,
-        "%s: %,.0f committed/s, read p99 %.1f ms, update p99 %.1f ms, %.3f%% failed, %s the limit",
+        "%s: %,.0f committed/s, read p99 %.1f ms, update p99 %.1f ms, %.3f%% failed, %s%s the limit",
         step.offeredPerSecond() == 0
             ? "closed loop"
             : String.format(Locale.ROOT, "offered %,.0f/s", step.offeredPerSecond()),
@@ -55,6 +55,9 @@ public final class ReportFormatter {
         step.reads().p99Ms(),
         step.updates().p99Ms(),
         100 * step.failedShare(),
+        step.replicaLagVersions() == null
+            ? ""
+            : String.format(Locale.ROOT, "replica lag %,d versions, ", step.replicaLagVersions()),
         step.meetsLimit(limitMs) ? "within" : "over");
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The measured part of one run at one load. Latencies include failed transactions.
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
  * @param changed committed transactions that changed a row
  * @param attempts executions of transactions, retries included
  * @param errors failed attempts by SQLSTATE, and transactions that timed out before their start
+ * @param replicaLagVersions what the last replica lacked at the end; null if it was not measured
  */
 public record StepResult(
     double offeredPerSecond,
@@ -23,7 +25,14 @@ public record StepResult(
     Latency updates,
     Map<String, Latency> transactions,
     Map<String, Long> errors,
-    List<SecondResult> seconds) {
+    List<SecondResult> seconds,
+    @Nullable Long replicaLagVersions) {
+  /**
+   * Two of a lazy replica's largest batches: one that it applies, and one that has become due. A
+   * replica exceeds this only if it applies more slowly than the cluster commits.
+   */
+  public static final long MAX_REPLICA_LAG_VERSIONS = 64_000;
+
   private static final double MAX_FAILED_SHARE = 0.001;
 
   @JsonProperty
@@ -61,11 +70,33 @@ public record StepResult(
     return seconds.stream().mapToDouble(SecondResult::longestCommitGapMs).max().orElse(0);
   }
 
-  /** Returns whether both p99 latencies are within {@code limitMs} and under 0.1% failed. */
+  /**
+   * Returns whether both p99 latencies are within {@code limitMs}, under 0.1% failed, and the
+   * replicas kept up.
+   */
   public boolean meetsLimit(double limitMs) {
     return reads.p99Ms() <= limitMs
         && updates.p99Ms() <= limitMs
-        && failedShare() < MAX_FAILED_SHARE;
+        && failedShare() < MAX_FAILED_SHARE
+        && !hasLaggingReplica();
+  }
+
+  public boolean hasLaggingReplica() {
+    return replicaLagVersions != null && replicaLagVersions > MAX_REPLICA_LAG_VERSIONS;
+  }
+
+  public StepResult withReplicaLag(@Nullable Long versionCount) {
+    return new StepResult(
+        offeredPerSecond,
+        changed,
+        attempts,
+        unknownOutcomes,
+        reads,
+        updates,
+        transactions,
+        errors,
+        seconds,
+        versionCount);
   }
 
   /** Combines this step with the simultaneous step of another driver process. */
@@ -90,6 +121,7 @@ public record StepResult(
         allErrors,
         IntStream.range(0, seconds.size())
             .mapToObj(index -> seconds.get(index).merge(other.seconds.get(index)))
-            .toList());
+            .toList(),
+        null);
   }
 }
