@@ -1,5 +1,6 @@
 package io.lazyrep.cli.local;
 
+import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.config.Role;
 import java.util.ArrayList;
@@ -24,15 +25,22 @@ final class JvmOptions {
           // Caps that limit below 32 GB, above which every reference doubles in size.
           "-XX:+UseCompressedOops",
           "-XX:CICompilerCount=2",
+          // Fewer TLB misses in the heap and the compiled code. Without support, it is ignored.
+          "-XX:+UseTransparentHugePages",
           // Loading classes would otherwise trigger a full collection.
           "-XX:MetaspaceSize=128m",
           "-XX:MaxTenuringThreshold=1");
 
-  /** The shortest pauses and the least memory while little data is live. */
-  private static final List<String> SMALL_HEAP = List.of("-XX:+UseSerialGC", "-Xms128m", "-Xmn48m");
+  private static final int YOUNG_MEGABYTES = 48;
+
+  /** At the rates of a large cluster, the smaller size would pause a node every 0.1 s. */
+  private static final int LARGE_YOUNG_MEGABYTES = 192;
+
+  private static final int LARGE_CLUSTER_REPLICA_COUNT = 8;
+  private static final int OLD_MEGABYTES = 80;
 
   /** The serial collector grows a heap only after a full collection, which caches would cause. */
-  private static final List<String> CACHE_HEAP = List.of("-XX:+UseSerialGC", "-Xms256m", "-Xmn48m");
+  private static final int CACHE_OLD_MEGABYTES = 208;
 
   /** Nodes that hold the same data would all run their full collections at the same time. */
   private static final List<String> LARGE_HEAP =
@@ -55,7 +63,7 @@ final class JvmOptions {
 
   private JvmOptions() {}
 
-  static List<String> select(EngineKind engine, Role role) {
+  static List<String> select(ClusterConfig cluster, Role role) {
     List<String> extra =
         Arrays.stream(System.getenv().getOrDefault(EXTRA_OPTIONS_VARIABLE, "").split("\\s+", -1))
             .filter(option -> !option.isEmpty())
@@ -68,13 +76,29 @@ final class JvmOptions {
     // The JVM refuses two collectors, so the operator's choice replaces ours.
     if (extra.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       boolean holdsData =
-          role == Role.CERTIFIER || (role == Role.REPLICA && engine == EngineKind.EMBEDDED);
-      options.addAll(holdsData ? LARGE_HEAP : role == Role.DISPATCHER ? CACHE_HEAP : SMALL_HEAP);
+          role == Role.CERTIFIER
+              || (role == Role.REPLICA && cluster.engine() == EngineKind.EMBEDDED);
+      options.addAll(holdsData ? LARGE_HEAP : listSerialOptions(cluster, role, extra));
       if (role == Role.CERTIFIER) {
         options.addAll(GROWTH_ON_DEMAND);
       }
     }
     options.addAll(extra);
     return options;
+  }
+
+  /** The shortest pauses and the least memory while little data is live. */
+  private static List<String> listSerialOptions(
+      ClusterConfig cluster, Role role, List<String> extraOptions) {
+    // The larger initial heap could exceed the operator's limit.
+    boolean isLarge =
+        cluster.getNodes(Role.REPLICA).size() >= LARGE_CLUSTER_REPLICA_COUNT
+            && extraOptions.stream().noneMatch(option -> option.startsWith("-Xm"));
+    int youngMegabytes = isLarge ? LARGE_YOUNG_MEGABYTES : YOUNG_MEGABYTES;
+    int oldMegabytes = role == Role.DISPATCHER ? CACHE_OLD_MEGABYTES : OLD_MEGABYTES;
+    return List.of(
+        "-XX:+UseSerialGC",
+        "-Xms" + (oldMegabytes + youngMegabytes) + "m",
+        "-Xmn" + youngMegabytes + "m");
   }
 }

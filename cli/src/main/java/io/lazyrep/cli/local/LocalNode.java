@@ -139,7 +139,7 @@ public final class LocalNode {
     CpuPlacement.find(cluster)
         .ifPresent(placement -> command.addAll(placement.createCommandPrefix(config)));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(JvmOptions.select(cluster.engine(), config.role()));
+    command.addAll(JvmOptions.select(cluster, config.role()));
     command.addAll(getArguments());
     ProcessBuilder builder =
         new ProcessBuilder(command)
