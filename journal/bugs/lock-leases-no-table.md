@@ -20,16 +20,35 @@ server's lock table.
 **Cost (reasoned).** Each row lock in a busy table pauses its other writers until the holder ends. If such locks overlap for a
 second, the table's rate falls below the limit, its lease stops being brief, and all its writers run at home.
 
-**Still open: a lock whose text comes from data,** as in `EXECUTE` of a stored string. While its table is leased, `hasLockedAway`
-withholds its result. Otherwise it is only certified, like a plain write. A lease must precede the lock, and this text exists only
-during the statement. That leaves two designs, of which neither was built.
-
-| design | why not |
-|---|---|
-| Every routine that splices data into dynamic SQL leases all tables. | It is complete. But a report with a dynamic filter would drain all writers, and pause those of a busy cluster. |
-| The trace of dynamic SQL finds the lock, and the transaction runs again at home. | One that has shown `now()` or an id, or has temporary tables, cannot run again. Its retry would fail at the same statement, so a client that is alone would never commit. |
-
-`test_stored_lock_text_leases_no_table.py` is an expected failure.
-
 **Tests.** `test_trigger_lock_leases_no_table.py`, the cases `new_trigger`, `new_table_lock` and `temporary_table_lock` of
 `test_lock_schedules_match_one_server.py`, and `LeaseTest.leasesABusyTableBrieflyForARowLockAtSnapshotIsolation`.
+
+## A lock whose text comes from data
+
+A lease must precede the lock, and the text of `EXECUTE (SELECT body FROM scripts)` exists only during the statement. While its table
+was leased, `hasLockedAway` withheld the result. Otherwise the lock was only certified, like a plain write.
+
+**Invariant.** The result of a run with a lock that no analysis has shown leaves its replica only under a lease of all tables.
+
+The trace of dynamic SQL already reported each text that a routine parses, and a routine cannot suppress it. `DynamicLockCheck` follows
+the names of that text through `CodeIndex`. If they reach a lock, the replica ends the attempt as after a missed footprint, and the
+dispatcher runs it again at home. The server's own check of a foreign key is such a text too, and is exempt.
+
+| design | verdict |
+|---|---|
+| Every routine that splices data into dynamic SQL leases all tables. | Not built. A report with a dynamic filter would drain all writers, and pause those of a busy cluster. It is incomplete too: a spliced table name can end in `FOR UPDATE`. |
+| The same, but only for a transaction that may be unable to move | Not built. It removes the `40001` below, at that cost for each ORM transaction with such a routine. |
+| The trace alone | Not enough. A transaction that has shown `now()` or an id cannot run again, and its retry would fail at the same statement. |
+| **The trace, and `LockingProbes`** | Chosen. The dispatcher's event loop remembers the names of the transaction's unpredicted statements for 10 minutes. They then count as locks before they run, so the retry needs no move. Dynamic SQL without a lock costs one more scan of its text. |
+
+What remains is one `40001` for a transaction that cannot move, also without another client. One that has earlier explicit locks gets
+it too, because the end of its attempt has released them.
+
+`test_stored_lock_text_leases_no_table.py` has 13 ways to such a lock, and that `40001` as an expected failure.
+
+## The caller of a routine held all tables
+
+At snapshot isolation, the predicted footprint chose only the lease of a locking routine. For drains, each caller of user code still
+counted as a holder of all tables, so any row lock or `ALTER TABLE` aborted it unless it could move. It also followed every lease home.
+It now holds its predicted tables. A caller without a prediction, as of dynamic SQL, still holds all.
+The test is `test_routine_holds_only_its_tables.py`.

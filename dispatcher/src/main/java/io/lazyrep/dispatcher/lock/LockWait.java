@@ -4,6 +4,7 @@ import io.lazyrep.core.SqlError;
 import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.dispatcher.model.ClusterErrors;
 import io.lazyrep.dispatcher.model.LockMode;
 import io.lazyrep.dispatcher.model.LoopContext;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tries to take one lock at the certifier until it is granted or a limit expires. The leader
  * announces its turn, and polls find a deadlock or a release whose announcement is lost.
+ *
+ * <p><b>Invariant:</b> an announcement only advances the next request. The log decides each grant.
  */
 final class LockWait implements Cancellable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
@@ -81,6 +84,8 @@ final class LockWait implements Cancellable {
   private void onRelease() {
     if (isRequestPending) {
       isReleaseAnnounced = true;
+    } else if (InjectedFault.TRUST_LOCK_ANNOUNCEMENT.isEnabled()) {
+      onReply(0);
     } else if (!hasEnded) {
       timer.cancel();
       sendRequest();

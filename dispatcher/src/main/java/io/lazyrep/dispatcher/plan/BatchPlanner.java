@@ -52,6 +52,9 @@ final class BatchPlanner {
   private static final BatchPlan UNKNOWN_READ =
       new BatchPlan(TableSet.NONE, TableSet.NONE, TableSet.ALL, false, false, false, true);
 
+  /** Stands for the effects of code without tables. Only a lease of all tables overlaps it. */
+  private static final TableSet OTHER_EFFECTS = TableSet.of("(other effects)");
+
   private BatchPlanner() {}
 
   static BatchPlan planBatch(BatchFacts batch, TransactionFacts transaction) {
@@ -157,10 +160,11 @@ final class BatchPlanner {
     boolean takesLocks = transaction.hasRowLocks() && facts.locksRows();
     // A DO block can contain DDL.
     boolean needsHome = takesLocks || !statement.tableLocks().tables().isEmpty();
+    TableSet tables = facts.footprint().isEmpty() ? OTHER_EFFECTS : facts.footprint();
     return new BatchPlan(
         takesLocks ? facts.footprint() : TableSet.NONE,
-        TableSet.ALL,
-        TableSet.ALL,
+        tables,
+        tables,
         needsHome,
         true,
         false,

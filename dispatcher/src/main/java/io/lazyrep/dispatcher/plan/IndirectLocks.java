@@ -6,6 +6,7 @@ import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.dispatcher.freshness.SessionAnalyses;
 import io.lazyrep.dispatcher.freshness.StatementFreshness;
 import io.lazyrep.dispatcher.model.Batch;
+import io.lazyrep.dispatcher.routing.LockingProbes;
 import io.lazyrep.dispatcher.statement.LockProbe;
 import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.RowLocking;
@@ -13,15 +14,23 @@ import io.lazyrep.dispatcher.transaction.HomePlacement;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import io.lazyrep.sql.StatementKind;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the row locks and tables that the text of a batch does not show, as in a routine. */
 final class IndirectLocks {
+  private static final int MAX_UNPREDICTED_PROBE_COUNT = 256;
+
   private final SessionContext session;
   private final Transaction transaction;
+  private final LockingProbes lockingProbes;
+
+  /** The texts of its probes without a prediction, whose statements can run dynamic SQL. */
+  private @Nullable Set<String> unpredictedProbes;
 
   /** The {@link LockProbe} of each statement of the last batch, which can be planned again. */
   private @Nullable IdentityHashMap<ParsedStatement, Optional<Statement>> probes;
@@ -35,7 +44,8 @@ final class IndirectLocks {
   /** Whether a statement without a prediction can have changed the transaction's schema. */
   private boolean mayHaveOwnSchema;
 
-  IndirectLocks(SessionContext session, Transaction transaction) {
+  IndirectLocks(SessionContext session, Transaction transaction, LockingProbes lockingProbes) {
+    this.lockingProbes = lockingProbes;
     this.session = session;
     this.transaction = transaction;
     if (session.getPinnedReplica() == null) {
@@ -60,6 +70,13 @@ final class IndirectLocks {
   void forgetBatch() {
     probes = null;
     footprints.clear();
+  }
+
+  /** Follows a lock that no analysis has shown. A trigger of an earlier batch can have run it. */
+  void recordUnplannedLock() {
+    if (unpredictedProbes != null) {
+      lockingProbes.addAll(unpredictedProbes);
+    }
   }
 
   /** Whether the last batch locks rows that its text does not show. */
@@ -156,9 +173,21 @@ final class IndirectLocks {
       if (tables != null
           && (isReadCommitted || (!mayHaveOwnSchema && session.getPinnedReplica() == null))) {
         footprints.put(statement, TableSet.copyOf(tables));
+      } else if (!isReadCommitted && probe.isPresent()) {
+        addUnpredictedProbe(probe.get().text());
       }
     }
     return isKnown;
+  }
+
+  private void addUnpredictedProbe(String text) {
+    hasProbedLock |= lockingProbes.contains(text);
+    if (unpredictedProbes == null) {
+      unpredictedProbes = new HashSet<>();
+    }
+    if (unpredictedProbes.size() < MAX_UNPREDICTED_PROBE_COUNT) {
+      unpredictedProbes.add(text);
+    }
   }
 
   /** Returns nothing if the code that no replica has indexed has a locking clause or LOCK. */

@@ -95,7 +95,7 @@ public final class LeasePlacement implements HomePlacement {
     this.session = session;
     this.transaction = transaction;
     prediction = new HomePrediction(leases, session);
-    indirectLocks = new IndirectLocks(session, transaction);
+    indirectLocks = new IndirectLocks(session, transaction, leases.getLockingProbes());
     locks = new HeldLocks(cluster, session, transaction);
   }
 
@@ -371,6 +371,11 @@ public final class LeasePlacement implements HomePlacement {
       locks.recordAbort(source, ClusterErrors.HOME_CHANGED);
     } else if (reason == Outcome.LeaseRefused.Reason.FOOTPRINT_MISS) {
       addLeasedTables(TableSet.ALL, false);
+      indirectLocks.recordUnplannedLock();
+      if (hasExplicitLocks && !source.isReadCommitted()) {
+        // The refusal has released its earlier locks.
+        locks.recordAbort(source, ClusterErrors.createFailedMoveHome(""));
+      }
     }
   }
 

@@ -57,6 +57,7 @@ public final class LeaseTracker {
   private final BarrierBatcher barriers;
   private final Set<Holder> holders = new LinkedHashSet<>();
   private final Drains drains;
+  private final LockingProbes lockingProbes;
 
   /** The callers of {@link #acquireHome}, who share one request. */
   private final Set<Runnable> waiters = new LinkedHashSet<>();
@@ -72,6 +73,7 @@ public final class LeaseTracker {
       LoopContext loop, BarrierBatcher barriers, ReplicaPool replicas, boolean hasRowLocks) {
     scheduler = loop.scheduler();
     this.replicas = replicas;
+    lockingProbes = new LockingProbes(scheduler::getNanoTime);
     health = new HomeHealth(loop, replicas);
     replicaTimeoutNanos = loop.timeouts().replicaNanos();
     this.hasRowLocks = hasRowLocks;
@@ -86,6 +88,10 @@ public final class LeaseTracker {
   /** As of the latest barrier. */
   public Lease getLease() {
     return barriers.getLease();
+  }
+
+  public LockingProbes getLockingProbes() {
+    return lockingProbes;
   }
 
   /** Whether the engine has row locks and READ COMMITTED. */

@@ -21,8 +21,6 @@ import java.util.function.Consumer;
  * isolation levels. Periods without READ COMMITTED let the leases expire.
  */
 final class LeaseWorkload implements Scenario.Workload {
-  static final Map<String, String> SETTINGS = Map.of();
-
   private static final String READ_COMMITTED = "BEGIN ISOLATION LEVEL READ COMMITTED";
   private static final String SNAPSHOT_ISOLATION = "BEGIN";
   private static final Duration HOLDER_TIMEOUT = Duration.ofMillis(100);
@@ -48,11 +46,6 @@ final class LeaseWorkload implements Scenario.Workload {
   LeaseWorkload(Random random) {
     this.random = random;
     lists = new ListWorkload(random, Map.of());
-  }
-
-  @Override
-  public Map<String, String> getSettings() {
-    return SETTINGS;
   }
 
   @Override

@@ -18,7 +18,9 @@ interface Scenario {
     void checkFinalLists(Map<String, String> lists);
   }
 
-  Map<String, String> getSettings();
+  default Map<String, String> getSettings() {
+    return Map.of();
+  }
 
   /** The engine that the dispatchers assume. */
   EngineKind getEngineKind();

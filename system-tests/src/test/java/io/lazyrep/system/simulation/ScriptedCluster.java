@@ -97,11 +97,6 @@ final class ScriptedCluster implements Scenario {
   }
 
   @Override
-  public Map<String, String> getSettings() {
-    return LeaseWorkload.SETTINGS;
-  }
-
-  @Override
   public EngineKind getEngineKind() {
     return EngineKind.POSTGRES;
   }

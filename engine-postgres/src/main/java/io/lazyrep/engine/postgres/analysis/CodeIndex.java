@@ -240,6 +240,14 @@ public final class CodeIndex {
     return new AddressUse(search.readsAddress, search.makesAddress());
   }
 
+  /** Whether {@code text}, which a routine runs, or the code that it names can take a lock. */
+  public boolean mayTakeLocks(String text) {
+    Search search = new Search();
+    search.addCode(CodeWords.of(text), true);
+    search.run();
+    return search.traits.contains(CodeWords.Trait.TAKES_LOCKS);
+  }
+
   private Reach computeReach(StatementProfile profile, String preparedText) {
     String text = profile.statement().text();
     Search search = new Search();

@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres.transaction;
 
 import io.lazyrep.core.execution.Operation;
+import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.engine.postgres.analysis.IdentityInsertion;
 import io.lazyrep.engine.postgres.analysis.ReturningClause;
 import io.lazyrep.engine.postgres.analysis.SequenceDraw;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * than it needs. For {@code nextval} and an {@link IdentityInsertion} it passes the value if
  * possible, which saves the wait for the agent's reply. See {@code
  * journal/interactive-transaction-cost.md}.
+ *
+ * <p><b>Invariant:</b> a value is planned only for the first execution of a run, so the values of a
+ * session rise in the order of its statements.
  */
 final class DrawPlanner {
   private static final String STORE_PLAN =
@@ -108,7 +112,7 @@ final class DrawPlanner {
 
   /** Must follow each Execute. After a failure, the rollback removes the plan. */
   void afterExecute(Supplier<ReplyHandler> errorHandler) {
-    hasRunExecuted = true;
+    hasRunExecuted = !InjectedFault.PLAN_DRAW_AFTER_EXECUTE.isEnabled();
     if (hasPlan) {
       hasPlan = false;
       connection.writeInternalStatement(STORE_PLAN, errorHandler.get(), "");

@@ -137,6 +137,11 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
   }
 
   @Override
+  public boolean leasesAllTables() {
+    return home.getLeasedTables().isAll();
+  }
+
+  @Override
   public StatementTracker createTracker(PooledBackend backend) {
     tracker =
         new FootprintTracker(

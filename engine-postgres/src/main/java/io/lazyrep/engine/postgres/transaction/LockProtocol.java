@@ -17,6 +17,11 @@ interface LockProtocol {
   /** Whether the transaction keeps its locks after its last run, for a commit in place. */
   boolean isAtHome();
 
+  /** Whether the lock of any table holds for the whole cluster. */
+  default boolean leasesAllTables() {
+    return false;
+  }
+
   /** Creates the tracker of a transaction at READ COMMITTED. */
   StatementTracker createTracker(PooledBackend backend);
 

@@ -52,7 +52,9 @@ final class NestedStatementTrace {
 
   private final PooledBackend backend;
   private final DynamicAddressCheck addressCheck;
+  private final DynamicLockCheck lockCheck;
   private Consumer<SqlError> refusalHandler = refusal -> {};
+  private Runnable lockHandler = () -> {};
 
   /** Null unless the transaction can reach dynamic SQL. */
   private @Nullable RoutineFacts routines;
@@ -71,13 +73,20 @@ final class NestedStatementTrace {
   /** A text with several statements is reported once for each. */
   private String lastText = "";
 
-  NestedStatementTrace(PooledBackend backend, DynamicAddressCheck addressCheck) {
+  NestedStatementTrace(
+      PooledBackend backend, DynamicAddressCheck addressCheck, DynamicLockCheck lockCheck) {
+    this.lockCheck = lockCheck;
     this.addressCheck = addressCheck;
     this.backend = backend;
   }
 
   void setRefusalHandler(Consumer<SqlError> handler) {
     refusalHandler = handler;
+  }
+
+  /** {@code handler} follows each lock that {@link DynamicLockCheck} finds. */
+  void setLockHandler(Runnable handler) {
+    lockHandler = handler;
   }
 
   void require(RoutineFacts currentRoutines) {
@@ -117,7 +126,8 @@ final class NestedStatementTrace {
       stop();
       beginWatch(effects);
     } else {
-      start(effects);
+      // SET CONSTRAINTS runs the code of earlier statements.
+      start(effects, profile.kind() == StatementKind.SET ? null : reach);
     }
   }
 
@@ -136,10 +146,10 @@ final class NestedStatementTrace {
 
   /** Does nothing unless {@link #require} was called. */
   void start() {
-    start(SessionEffects.NONE);
+    start(SessionEffects.NONE, null);
   }
 
-  private void start(SessionEffects effects) {
+  private void start(SessionEffects effects, CodeIndex.@Nullable Reach reach) {
     if (routines == null) {
       return;
     }
@@ -149,7 +159,8 @@ final class NestedStatementTrace {
         .connection
         .enqueue("SELECT pg_catalog.upper(lazyrep_internal.start_trace())")
         .thenAccept(
-            result -> minSeverityIndex = SEVERITIES.indexOf(result.getOnlyRow().getString(0)));
+            result -> minSeverityIndex = SEVERITIES.indexOf(result.getOnlyRow().getString(0)))
+        .thenRun(lockCheck.addStatement(reach));
     if (effects.mayAssignMessageLevel()
         || routines.effects().mayAssignMessageLevel()
         || backend.code.privateEffects.mayAssignMessageLevel()) {
@@ -243,7 +254,8 @@ final class NestedStatementTrace {
       refusalHandler.accept(sizeRefusal);
       return;
     }
-    if (!context.startsWith(AGENT_CONTEXT_SUFFIX, end) && !addressCheck.acceptNestedText(text)) {
+    boolean isClientCode = !context.startsWith(AGENT_CONTEXT_SUFFIX, end);
+    if (isClientCode && !addressCheck.acceptNestedText(text)) {
       refusalHandler.accept(ReachableCode.FOREIGN_ADDRESS);
       return;
     }
@@ -267,6 +279,9 @@ final class NestedStatementTrace {
           return;
         }
       }
+    }
+    if (isClientCode && lockCheck.isUnplannedLock(text)) {
+      lockHandler.run();
     }
   }
 

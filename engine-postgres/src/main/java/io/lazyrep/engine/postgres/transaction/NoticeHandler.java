@@ -49,6 +49,7 @@ final class NoticeHandler implements TransactionCalls.Listener {
     this.replies = replies;
     this.variables = variables;
     effects.getTrace().setRefusalHandler(this::refuse);
+    effects.getTrace().setLockHandler(this::onUnplannedLock);
     effects.getDrawPlanner().setCallSource(this::getCalls);
   }
 
@@ -86,6 +87,13 @@ final class NoticeHandler implements TransactionCalls.Listener {
   private void refuse(SqlError refusal) {
     if (!isClosed) {
       transaction.abortWith(refusal);
+    }
+  }
+
+  /** The server refuses the row locks of a read-only transaction. */
+  private void onUnplannedLock() {
+    if (!isClosed && !start.isReadOnly() && !transaction.getProtocol().leasesAllTables()) {
+      transaction.refuseLease();
     }
   }
 

@@ -53,7 +53,9 @@ final class TransactionEffects {
     this.variables = variables;
     DynamicAddressCheck addressCheck =
         new DynamicAddressCheck(() -> services.getSchemaFacts().code(), backend.code);
-    trace = new NestedStatementTrace(backend, addressCheck);
+    DynamicLockCheck lockCheck =
+        new DynamicLockCheck(() -> services.getSchemaFacts().code(), variables);
+    trace = new NestedStatementTrace(backend, addressCheck, lockCheck);
     drawPlanner = new DrawPlanner(services, backend.connection);
     reachableCode = new ReachableCode(backend.connection, addressCheck, start.isPinned());
     lockTimeoutUse = new LockTimeoutUse(start.state());

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.Statement;
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.engine.postgres.transaction.OperationWriter;
+import io.lazyrep.replica.engine.EngineTransaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -96,7 +98,6 @@ class RowLockTest extends SharedReplica {
         "SELECT id FROM ONLY public.shows AS s ORDER BY encode, id LIMIT 1 FOR UPDATE OF s SKIP LOCKED",
         "SELECT id IS DISTINCT FROM 2 FROM shows WHERE id = 1 FOR /* */ UPDATE",
         "SELECT id FROM shows WHERE id = 1 OFFSET 1 FOR UPDATE",
-        "SELECT run_sql('SELECT FROM shows WHERE id = 1 F' || 'OR UPD' || 'ATE')",
         "SELECT EXISTS (SELECT lock_shows() LIMIT 0) # SELECT FROM shows WHERE id = 1 FOR UPDATE",
         "SELECT * FROM guarded",
         "DECLARE c CURSOR FOR SELECT id FROM shows ORDER BY id FOR UPDATE # FETCH 1 FROM c",
@@ -117,6 +118,30 @@ class RowLockTest extends SharedReplica {
 
     assertThat(listConflictingIds(writeset, UPDATE_SHOW)).containsExactly(1);
     assertThat(listConflictingIds(writeset, INSERT_TICKET)).containsExactly(1);
+  }
+
+  @Test
+  void aLockFromDataNeedsTheLeaseAndExcludesWritesAndReferencesOfItsRow() {
+    String statement = "SELECT run_sql('SELECT FROM shows WHERE id = 1 F' || 'OR UPD' || 'ATE')";
+    assertThat(session.begin().run(statement).getOutcome())
+        .isInstanceOf(Outcome.LeaseRefused.class);
+
+    TestSession.Transaction leased = new LeasedAttempt(replica, false, TableSet.ALL).transaction;
+    leased.query(statement);
+    Writeset writeset = leased.finishWithoutCommit();
+    leased.call(EngineTransaction::abort);
+
+    assertThat(listConflictingIds(writeset, UPDATE_SHOW)).containsExactly(1);
+    assertThat(listConflictingIds(writeset, INSERT_TICKET)).containsExactly(1);
+  }
+
+  @Test
+  void aPreparedLockThatARoutineExecutesNeedsTheLease() {
+    TestSession.Transaction transaction = session.begin();
+    transaction.query("PREPARE first_show AS SELECT FROM shows WHERE id = 1 FOR UPDATE");
+
+    assertThat(transaction.run("SELECT run_sql('EXECUTE first_show')").getOutcome())
+        .isInstanceOf(Outcome.LeaseRefused.class);
   }
 
   @ParameterizedTest
