@@ -10,6 +10,7 @@ import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.large.ApplyReport;
 import io.lazyrep.core.large.LargeRecord;
 import io.lazyrep.core.large.LargeUpload;
+import io.lazyrep.core.large.LockCoverage;
 import io.lazyrep.core.simulation.SimulatedNetwork;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
@@ -61,6 +62,8 @@ class LargeTransactionSimulationTest {
   private long sequence;
   private int largeCommitCount;
   private int fencedCount;
+  private int tableLockCommitCount;
+  private boolean requestsTableLocks;
   private boolean isLoadStopped;
 
   static LongStream listSeeds() {
@@ -70,6 +73,19 @@ class LargeTransactionSimulationTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void firstCommitterWinsAndEveryCommitHasAllItsParts(long seed) throws IOException {
+    runSimulation(seed);
+  }
+
+  /** The logs of formats 1 to 4 contain these locks. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void firstCommitterWinsWithWriterKeysLocks(long seed) throws IOException {
+    requestsTableLocks = true;
+    runSimulation(seed);
+    assertThat(tableLockCommitCount).isPositive();
+  }
+
+  private void runSimulation(long seed) throws IOException {
     certifiers = new SimulatedCertifiers(seed, 3, directory, SETTINGS);
     network = certifiers.network;
     random = network.getRandom();
@@ -160,17 +176,35 @@ class LargeTransactionSimulationTest {
             new byte[0]);
     LargeUpload upload =
         new LargeUpload(network.getNode(nodeId), client, random.nextLong(), 16 << 20, header);
+    boolean locksTable = requestsTableLocks && random.nextInt(4) == 0;
+    if (locksTable) {
+      upload.setPartWrapper(LargeTransactionSimulationTest::addTableLock);
+    }
     upload
         .begin()
-        .thenCompose(begun -> upload.addKeys(List.of(writeKeys(firstKey, endKey))))
+        .thenCompose(
+            begun ->
+                // An origin of format 4 omits the keys of a locked table that is unchanged.
+                upload.addKeys(
+                    locksTable && !upload.hasConcurrentCommits()
+                        ? List.of()
+                        : List.of(writeKeys(firstKey, endKey))))
         .thenCompose(
             added -> upload.addChunk(new byte[random.nextInt(10) == 0 ? 200_000 : 100], false))
         .thenCompose(added -> upload.addChunk(new byte[10], true))
         .thenCompose(added -> upload.awaitReplicas())
         .thenCompose(
             isReady -> certify(client, upload.createCommitRecord(new byte[0]), firstKey, endKey))
+        .thenAccept(isCommitted -> tableLockCommitCount += locksTable && isCommitted ? 1 : 0)
         .whenComplete(
             (done, failure) -> scheduleUnlessStopped(nodeId, () -> runLarge(nodeId, client)));
+  }
+
+  private static Command addTableLock(Command.AddPart part) {
+    return part.index() > 0
+        ? part
+        : new Command.AddPart(
+            part.largeId(), 0, part.writeset(), Map.of("s.t", LockCoverage.WRITER_KEYS));
   }
 
   private void scheduleUnlessStopped(String nodeId, Runnable task) {
@@ -179,9 +213,10 @@ class LargeTransactionSimulationTest {
     }
   }
 
-  private CompletableFuture<Void> certify(
+  /** Completes with whether {@code writeset} has committed. */
+  private CompletableFuture<Boolean> certify(
       CertifierClient client, Writeset writeset, long firstKey, long endKey) {
-    CompletableFuture<Void> decided = new CompletableFuture<>();
+    CompletableFuture<Boolean> decided = new CompletableFuture<>();
     client.certify(
         new TransactionId(observedVersion, 1, ++sequence),
         writeset,
@@ -195,7 +230,7 @@ class LargeTransactionSimulationTest {
               && abort.cause() == Verdict.Cause.FENCED) {
             fencedCount++;
           }
-          decided.complete(null);
+          decided.complete(verdict instanceof Verdict.Committed);
         });
     return decided;
   }
