@@ -13,6 +13,7 @@ import psycopg2.extensions
 import pytest
 
 from support.imports import get_program_path
+from support.known_issues import known_issue
 from support.sql import execute, execute_all, retry_transaction, try_execute
 
 TABLE_NAMES = [f"ledger_{index}" for index in range(6)]
@@ -89,3 +90,49 @@ def test_imported_snapshot(cluster):
         execute(importer, begin)
         assert try_execute(importer, statement)[1] in expected_states, (begin, statement)
         execute(importer, "ROLLBACK")
+
+
+@pytest.mark.parametrize("begin, statements, expected_state", [
+    ("BEGIN", ["COMMIT AND CHAIN"], None),
+    ("BEGIN", ["ROLLBACK AND CHAIN"], None),
+    ("BEGIN", ["SAVEPOINT s", "SET TRANSACTION READ ONLY", "ROLLBACK TO s", "COMMIT AND CHAIN"], None),
+    ("BEGIN", ["SAVEPOINT s", "ROLLBACK TO s"], "25006"),
+    ("BEGIN", ["SET TRANSACTION READ ONLY", "COMMIT AND CHAIN"], "25006"),
+    ("BEGIN READ ONLY", ["COMMIT AND CHAIN"], "25006")])
+def test_chain_keeps_declared_access_mode(shared_cluster, begin, statements, expected_state):
+    shared_cluster.execute("CREATE TABLE seats (id int PRIMARY KEY)")
+    exporter, importer = shared_cluster.connect(), shared_cluster.connect()
+    execute(exporter, "BEGIN READ ONLY")
+    snapshot_id = execute(exporter, "SELECT pg_export_snapshot()")[0][0]
+    execute_all(importer, begin, f"SET TRANSACTION SNAPSHOT '{snapshot_id}'", "SELECT FROM seats", *statements)
+    assert try_execute(importer, "INSERT INTO seats VALUES (1)")[1] == expected_state
+    execute(importer, "COMMIT")
+    execute(exporter, "COMMIT")
+    assert shared_cluster.execute("SELECT id FROM seats") == ([] if expected_state else [(1,)])
+
+
+def read_in_dump_after_truncate(cluster, replica, lock_timeout):
+    """Sends the statements of the leader of pg_dump --jobs, a TRUNCATE, and then those of a worker."""
+    cluster.execute("CREATE TABLE seats (id int PRIMARY KEY); INSERT INTO seats VALUES (1)")
+    leader, worker, migration = cluster.connect(replica=replica), cluster.connect(), cluster.connect()
+    begin = "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY"
+    execute(leader, begin)
+    snapshot_id = execute(leader, "SELECT pg_export_snapshot()")[0][0]
+    execute(leader, "LOCK TABLE seats IN ACCESS SHARE MODE")
+    execute_all(worker, begin, f"SET TRANSACTION SNAPSHOT '{snapshot_id}'")
+    execute(migration, f"SET lock_timeout = '{lock_timeout}'")
+    try_execute(migration, "TRUNCATE seats")
+    return try_execute(worker, "LOCK TABLE seats IN ACCESS SHARE MODE; SELECT id FROM seats")
+
+
+@pytest.mark.cluster(replicas=2, dispatchers=1)
+def test_dump_at_home_delays_truncate(cluster):
+    assert read_in_dump_after_truncate(cluster, replica=1, lock_timeout="500ms") == ([(1,)], None)
+
+
+@known_issue(r"the worker's result: \(None, '40001'\)")
+@pytest.mark.cluster(replicas=2, dispatchers=1)
+def test_dump_away_from_home_delays_truncate(cluster):
+    """Cause: an ACCESS SHARE lock on another replica than the home does not delay DDL."""
+    result = read_in_dump_after_truncate(cluster, replica=2, lock_timeout="60s")
+    assert result == ([(1,)], None), f"the worker's result: {result}"

@@ -81,7 +81,7 @@ final class TransactionControl {
     checkSnapshotImport(transaction, command.replicaId());
     context.setLocalState(
         context.getLocalState().withSetting(TrackedSetting.REPLICA, command.replicaId(), true));
-    transaction.setReadOnly(true);
+    transaction.recordSnapshotImport(context);
     pipeline.runHidden(
         ParsedStatement.parse(
             Statement.of("SET TRANSACTION SNAPSHOT " + SqlText.quoteLiteral(command.nativeId()))),
@@ -141,7 +141,7 @@ final class TransactionControl {
                   context.getLocalState(),
                   context.getLocks().getTransactionLockCount(),
                   transaction.getBatchCount(),
-                  transaction.isReadOnly(context)));
+                  transaction.isDeclaredReadOnly(context)));
         });
   }
 
@@ -203,7 +203,9 @@ final class TransactionControl {
         pipeline
             .getTransaction()
             .inheritReadOnly(
-                isCommit ? ending.isReadOnly(context) : ending.isReadOnlyAfterRollback(context));
+                isCommit
+                    ? ending.isDeclaredReadOnly(context)
+                    : ending.isReadOnlyAfterRollback(context));
         pipeline
             .getTransaction()
             .inheritReadCommitted(ending.chainsAtReadCommitted(context, wasReadCommitted));

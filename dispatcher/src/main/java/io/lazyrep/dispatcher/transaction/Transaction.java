@@ -64,6 +64,7 @@ public final class Transaction {
   private @Nullable ReadAddresses readAddresses;
   private @Nullable Boolean isReadOnly;
   private @Nullable Boolean inheritedReadOnly;
+  private boolean hasImportedSnapshot;
   private @Nullable Boolean isReadCommitted;
   private @Nullable Boolean inheritedReadCommitted;
   private boolean hasExternalResult;
@@ -144,8 +145,18 @@ public final class Transaction {
     isReadOnly = readOnly;
   }
 
-  /** A change of the session's default does not affect a transaction that has started. */
+  /** Makes it read-only, without changing the access mode that {@code AND CHAIN} passes on. */
+  public void recordSnapshotImport(SessionContext session) {
+    isReadOnly = isDeclaredReadOnly(session);
+    hasImportedSnapshot = true;
+  }
+
   public boolean isReadOnly(SessionContext session) {
+    return hasImportedSnapshot || isDeclaredReadOnly(session);
+  }
+
+  /** A change of the session's default does not affect a transaction that has started. */
+  public boolean isDeclaredReadOnly(SessionContext session) {
     if (isReadOnly != null) {
       return isReadOnly;
     }
@@ -169,7 +180,7 @@ public final class Transaction {
       return savepoints.get(0).isReadOnly();
     }
     if (!isFailed()) {
-      return isReadOnly(session);
+      return isDeclaredReadOnly(session);
     }
     return inheritedReadOnly == null ? isReadOnlyByDefault(session) : inheritedReadOnly;
   }
