@@ -44,6 +44,9 @@ final class PageVerifier {
   /** The LSN and the checksum precede it. */
   private static final int CONTENT_OFFSET = 10;
 
+  /** GiST gives its pages this LSN until the end of a build logs them. A new page has 0. */
+  private static final long GIST_BUILD_LSN = 1;
+
   private static final int MAX_QUERY_PAGES = 4096;
   private static final int MAX_QUERY_ATTEMPTS = 10;
 
@@ -201,7 +204,7 @@ final class PageVerifier {
                     : checkIndex(file, uninitialized, disk));
   }
 
-  /** Returns those of {@code pageNumbers} that have only zeros for the server too. */
+  /** Returns those of {@code pageNumbers} that the server has not logged either. */
   private CompletableFuture<BitSet> findUninitializedPages(RelationFile file, BitSet pageNumbers) {
     Map<Integer, String> arrays =
         pageNumbers.stream()
@@ -219,7 +222,7 @@ final class PageVerifier {
                         pages -> {
                           for (Row page : pages.rows()) {
                             requireNewPage(file, page);
-                            if (parseLsn(page.getBytes(1)) == 0) {
+                            if (parseLsn(page.getBytes(1)) <= GIST_BUILD_LSN) {
                               uninitialized.set(Math.toIntExact(page.getLong(0)));
                             }
                           }
@@ -375,7 +378,7 @@ final class PageVerifier {
 
   private void requireNewPage(RelationFile file, Row page) {
     long lsn = parseLsn(page.getBytes(1));
-    if (lsn != 0 && lsn <= startLsn) {
+    if (lsn > GIST_BUILD_LSN && lsn <= startLsn) {
       throw new EngineCorruptionException(
           "block %d of relation %s has only zeros on disk".formatted(page.getLong(0), file.path()));
     }

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -47,17 +48,20 @@ class PostgresImageTest {
     server = new TestPostgres(directory);
     server.openApplierConnection();
     connector = server.createConnector("lazyrep");
-    connection =
-        server.await(
-            () ->
-                connector.connectAsSuperuser(
-                    Map.of(
-                        "search_path",
-                        "public",
-                        "synchronous_commit",
-                        "on",
-                        "session_replication_role",
-                        "replica")));
+    connection = openConnection();
+  }
+
+  private static BackendConnection openConnection() {
+    return server.await(
+        () ->
+            connector.connectAsSuperuser(
+                Map.of(
+                    "search_path",
+                    "public",
+                    "synchronous_commit",
+                    "on",
+                    "session_replication_role",
+                    "replica")));
   }
 
   @AfterAll
@@ -159,6 +163,52 @@ class PostgresImageTest {
     reopenImage();
 
     assertThat(copyImage()).extracting(ImageFile::path).contains("data/backup_label");
+  }
+
+  /** The zeros stand for pages that the build has added after the checkpoint of the image. */
+  @Test
+  void acceptsPagesOfZerosInAGistIndexThatIsBeingBuilt() throws IOException {
+    executeScript(
+        """
+        CREATE TABLE barrier ();
+        CREATE FUNCTION wait_at_last_row(id int) RETURNS box IMMUTABLE LANGUAGE plpgsql AS
+          'BEGIN IF id = 1000 THEN PERFORM FROM public.barrier; END IF; RETURN box(point(id, id)); END'""");
+    executeScript("BEGIN; LOCK TABLE barrier");
+    BackendConnection builder = openConnection();
+    CompletableFuture<?> build =
+        server.await(
+            () ->
+                CompletableFuture.completedFuture(
+                    builder.executeScript(
+                        "CREATE INDEX CONCURRENTLY boxes ON seats USING gist (wait_at_last_row(id))")));
+    try {
+      String isWaiting =
+          "SELECT (count(*) > 0)::text FROM pg_locks WHERE NOT granted AND relation = 'barrier'::regclass";
+      while (!build.isDone() && !Boolean.parseBoolean(queryValue(isWaiting))) {
+        executeScript("SELECT pg_sleep(0.01)");
+      }
+      reopenImage();
+      changeFile(getRelationPath("boxes"), 0, 2 * PAGE_BYTES, pages -> new byte[2 * PAGE_BYTES]);
+
+      assertThat(copyImage()).extracting(ImageFile::path).contains("data/backup_label");
+    } finally {
+      executeScript("ROLLBACK");
+      server.await(() -> build);
+      server.getEventLoop().execute(builder::close);
+    }
+  }
+
+  /** Before PostgreSQL 17, a sorted build leaves the LSN of an unfinished build in its pages. */
+  @Test
+  void refusesACachedPageOfZerosInASortedGistIndex() throws IOException {
+    executeScript("CREATE INDEX points ON seats USING gist (point(id, id))");
+    queryValue("SELECT length(lazyrep_internal.read_page('points', 1))::text");
+    reopenImage();
+    changeFile(getRelationPath("points"), PAGE_BYTES, PAGE_BYTES, page -> new byte[PAGE_BYTES]);
+
+    assertThatThrownBy(this::copyImage)
+        .isInstanceOf(EngineCorruptionException.class)
+        .hasMessageContaining("has only zeros");
   }
 
   /** The index gets a copy of its file, of which the server has cached no page. */
