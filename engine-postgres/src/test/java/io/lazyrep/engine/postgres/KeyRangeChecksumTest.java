@@ -3,6 +3,7 @@ package io.lazyrep.engine.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.backup.ChecksumPlan;
+import io.lazyrep.core.backup.ChecksumPlan.Cursor;
 import io.lazyrep.core.backup.ChecksumRounds;
 import io.lazyrep.core.backup.TableChecksums;
 import java.time.Duration;
@@ -15,6 +16,8 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +84,37 @@ class KeyRangeChecksumTest {
     assertThat(rounds.getChecksums("first").get(TABLE))
         .endsWith("from after (id integer) = {16384} to (id integer) = {32768}")
         .isNotEqualTo(rounds.getChecksums("second").get(TABLE));
+  }
+
+  @Test
+  void changeOfAnyValueChangesTheHashOfItsRange() {
+    PAIR.commit(
+        "CREATE COLLATION any_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false)");
+    PAIR.commit(
+        """
+        CREATE TABLE seats (id int PRIMARY KEY, a int2, b int4, c int8, d bool, e text COLLATE any_case,
+          f varchar(9), g date, h timestamp, i timestamptz, j numeric, k uuid, l float8, m int[], %s)"""
+            .formatted(
+                IntStream.range(0, 1000)
+                    .mapToObj("extra_%d int2"::formatted)
+                    .collect(Collectors.joining(", "))));
+    PAIR.commit("INSERT INTO seats (id) VALUES (1)");
+    var plan = new ChecksumPlan(List.of(), List.of(), 60_000, Map.of(TABLE, Cursor.START));
+    assertThat(readRound(PAIR.first, plan).keyRanges())
+        .isEqualTo(readRound(PAIR.second, plan).keyRanges());
+
+    Set<Long> hashes = new HashSet<>();
+    for (String assignments :
+        """
+        id = 1; a = 0; a = 1, b = 2; a = 2, b = 1; c = 1; c = 4294967296; d = false; d = true; \
+        e = ''; e = 'a'; e = 'A'; f = 'a'; f = 'a '; g = '2000-01-01'; h = '2000-01-01'; \
+        h = '2000-01-01 00:00:00.000001'; i = '2000-01-01'; j = 1.0; j = 1.00; k = gen_random_uuid(); \
+        l = 0; l = '-0'; m = '{}'; extra_0 = 0; extra_999 = 0"""
+            .split("; ", -1)) {
+      changeSecondReplica("UPDATE seats SET " + assignments);
+      long hash = readRound(PAIR.second, plan).keyRanges().get(TABLE).get(0).hash();
+      assertThat(hashes.add(hash)).as("the hash is new after %s", assignments).isTrue();
+    }
   }
 
   /** A long round confirms most rows with scans of the index, and a short one with lookups. */

@@ -69,7 +69,7 @@ record RangeKey(Table table, List<String> columnNames, List<String> typeNames) {
     return "SELECT %s FROM (SELECT %s %s LIMIT %d) hashes (hash)"
         .formatted(
             RowSum.selectSum("hash"),
-            RowSum.selectTextHash(table),
+            ColumnHash.selectHash(table),
             selectRowsAfter(lastKey),
             rowCount);
   }
@@ -87,12 +87,34 @@ record RangeKey(Table table, List<String> columnNames, List<String> typeNames) {
    * the key of the first row between {@code firstPage} and {@code endPage} on.
    */
   String selectIsInScan(long firstPage, long endPage, long rowCount) {
-    return """
-        t.ctid IN (SELECT ctid FROM ONLY %1$s WHERE (%2$s) >= (
-          SELECT %2$s FROM ONLY %1$s WHERE ctid >= '(%3$d,0)'::tid AND ctid < '(%4$d,0)'::tid LIMIT 1)
-        ORDER BY %2$s LIMIT %5$d)"""
+    return "t.ctid IN (%s)".formatted(selectScannedRows(firstPage, endPage, rowCount));
+  }
+
+  /**
+   * Returns SQL that is true if {@link #selectIsInScan} holds for every row of those pages. An
+   * index that returns a row twice could deceive it, but then the row count of a key range differs.
+   */
+  String selectAreAllInScan(long firstPage, long endPage, long rowCount) {
+    return "(SELECT count(*) FROM (%1$s) s WHERE %2$s) = (SELECT count(*) FROM ONLY %3$s WHERE %2$s)"
         .formatted(
-            table.name().toSql(), String.join(", ", columnNames), firstPage, endPage, rowCount);
+            selectScannedRows(firstPage, endPage, rowCount),
+            selectIsInPages(firstPage, endPage),
+            table.name().toSql());
+  }
+
+  private String selectScannedRows(long firstPage, long endPage, long rowCount) {
+    return """
+        SELECT ctid FROM ONLY %1$s WHERE (%2$s) >= (SELECT %2$s FROM ONLY %1$s WHERE %3$s LIMIT 1)
+        ORDER BY %2$s LIMIT %4$d"""
+        .formatted(
+            table.name().toSql(),
+            String.join(", ", columnNames),
+            selectIsInPages(firstPage, endPage),
+            rowCount);
+  }
+
+  private static String selectIsInPages(long firstPage, long endPage) {
+    return "ctid >= '(%d,0)'::tid AND ctid < '(%d,0)'::tid".formatted(firstPage, endPage);
   }
 
   /** If DDL has changed the key since {@code lastKey}, the table starts over. */

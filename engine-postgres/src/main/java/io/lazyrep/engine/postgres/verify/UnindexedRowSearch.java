@@ -17,6 +17,9 @@ final class UnindexedRowSearch implements PageExpression {
   private int remainingBackoffCount;
   private boolean hasUnindexedRows;
 
+  /** The next scan is then first counted, which needs no hash table. */
+  private boolean wasLastScanComplete;
+
   UnindexedRowSearch(RangeKey key) {
     this.key = key;
   }
@@ -26,15 +29,20 @@ final class UnindexedRowSearch implements PageExpression {
     if (rowsPerPage == 0 || remainingBackoffCount > 0) {
       return "CASE WHEN %s THEN 0 ELSE %d END".formatted(key.selectIsFound(), UNINDEXED);
     }
-    String isScanned = key.selectIsInScan(firstPage, endPage, rowsPerPage * (endPage - firstPage));
-    return "CASE WHEN %s THEN 0 WHEN %s THEN 1 ELSE %d END"
-        .formatted(isScanned, key.selectIsFound(), UNINDEXED);
+    long rowCount = rowsPerPage * (endPage - firstPage);
+    return "CASE WHEN %s THEN 0 WHEN %s THEN 0 WHEN %s THEN 1 ELSE %d END"
+        .formatted(
+            wasLastScanComplete ? key.selectAreAllInScan(firstPage, endPage, rowCount) : "false",
+            key.selectIsInScan(firstPage, endPage, rowCount),
+            key.selectIsFound(),
+            UNINDEXED);
   }
 
   @Override
   public void recordSum(RowSum sum, int pageCount) {
     long value = sum.hashSum().longValueExact();
     hasUnindexedRows |= value >= UNINDEXED;
+    wasLastScanComplete = value == 0;
     if (remainingBackoffCount > 0) {
       remainingBackoffCount--;
     } else if (value > sum.rowCount() * 3 / 4) {
