@@ -3,11 +3,13 @@ package io.lazyrep.cli.transfer;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.storage.RecordFiles;
 import io.lazyrep.engine.postgres.importer.ContentSummary;
+import io.lazyrep.engine.postgres.importer.PipedTables;
 import io.lazyrep.engine.postgres.importer.SourceDatabase;
 import io.lazyrep.engine.postgres.importer.StagingDatabase;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** Imports one snapshot of a source, which it only reads. */
 public final class OfflineImport {
@@ -42,24 +44,27 @@ public final class OfflineImport {
       throws IOException {
     Path archive = work.resolve("dump");
     int jobCount = options.jobCount();
+    PipedTables pipedTables = PipedTables.selectTables(source, check.tables(), work);
     try (var ignored =
         ProgressReporter.watchDirectory(
             "Dumping one snapshot of the source to " + archive, archive)) {
-      source.dumpDatabase(archive, jobCount);
+      source.dumpDatabase(archive, pipedTables, jobCount);
     }
     engine.start();
     StagingDatabase database = new StagingDatabase(options.cluster(), work.resolve("engine"));
+    // The load of a table uses one core, which leaves the others to the source's summary.
+    CompletableFuture<ContentSummary> sourceSummary = startSummary(source, check, jobCount);
     try (var ignored =
         ProgressReporter.watchDirectory(
             "Loading the rows, building the indexes and validating the constraints",
             work.resolve("engine"))) {
-      database.restoreDatabase(source, archive, jobCount);
+      database.restoreDatabase(source, archive, pipedTables, jobCount);
       RecordFiles.deleteTree(archive);
       database.activateReplication(ImportOptions.createImportedPosition());
     }
     try (var ignored =
         new ProgressReporter("Comparing the copy with the source", () -> "reading the tables")) {
-      ContentSummary expected = source.summarizeContent(check.summaryNames(), jobCount);
+      ContentSummary expected = BlockingReactor.waitForResult(sourceSummary);
       if (!database
           .summarizeContent(expected, jobCount)
           .compareWithSource(expected, System.out::println)) {
@@ -67,5 +72,20 @@ public final class OfflineImport {
             "nothing was imported, because the copy differs from the source");
       }
     }
+  }
+
+  private static CompletableFuture<ContentSummary> startSummary(
+      SourceDatabase source, SourceCheck check, int jobCount) {
+    CompletableFuture<ContentSummary> summary = new CompletableFuture<>();
+    new Thread(
+            () -> {
+              try {
+                summary.complete(source.summarizeContent(check.summaryNames(), jobCount));
+              } catch (IOException | RuntimeException failure) {
+                summary.completeExceptionally(failure);
+              }
+            })
+        .start();
+    return summary;
   }
 }

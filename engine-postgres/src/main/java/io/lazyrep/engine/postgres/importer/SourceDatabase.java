@@ -68,6 +68,7 @@ public final class SourceDatabase implements AutoCloseable {
   private final ClientPrograms programs;
   private final List<String> dumpOptions;
   private final PsqlSession session;
+  private final RowHash rowHash;
 
   /** Null if the source is a cluster, whose sessions cannot share a snapshot. */
   private final @Nullable String snapshotId;
@@ -93,6 +94,7 @@ public final class SourceDatabase implements AutoCloseable {
                 .replace("@SESSION_SETTINGS@", PsqlSession.formatSettings()));
     session.executeScript(beginScript);
     snapshotId = isCluster ? null : session.queryValue("SELECT pg_export_snapshot()");
+    rowHash = RowHash.selectForSource(session);
     dumpOptions = new ArrayList<>(exclusions);
     if (snapshotId != null) {
       dumpOptions.add("--snapshot=" + snapshotId);
@@ -278,7 +280,7 @@ public final class SourceDatabase implements AutoCloseable {
             .replace("@EXTENSIONS@", formatTextArray(extensions)));
   }
 
-  private static String formatTextArray(List<String> values) {
+  static String formatTextArray(List<String> values) {
     return values.stream()
         .map(SqlText::quoteLiteral)
         .collect(Collectors.joining(", ", "ARRAY[", "]::text[]"));
@@ -304,18 +306,23 @@ public final class SourceDatabase implements AutoCloseable {
         "--format=custom", "--file=" + archive, "--section=pre-data", "--section=post-data");
   }
 
-  public void dumpDatabase(Path archive, int jobCount) throws IOException {
-    programs.runSuccessfully(
-        "pg_dump",
+  /** Omits the rows of {@code pipedTables}. */
+  public void dumpDatabase(Path archive, PipedTables pipedTables, int jobCount) throws IOException {
+    List<String> arguments =
         listDumpArguments(
             "--format=directory",
             "--file=" + archive,
             "--compress=1",
             "--no-sync",
-            "--jobs=" + (snapshotId == null ? 1 : jobCount)));
+            "--jobs=" + (snapshotId == null ? 1 : jobCount));
+    arguments.addAll(pipedTables.listDumpOptions());
+    programs.runSuccessfully("pg_dump", arguments);
   }
 
-  /** Reads only the objects of {@code importedNames}, as {@link ContentSummary} names them. */
+  /**
+   * Reads only the objects of {@code importedNames}, as {@link ContentSummary} names them. Another
+   * thread may use this object meanwhile.
+   */
   public ContentSummary summarizeContent(Collection<String> importedNames, int jobCount)
       throws IOException {
     return ContentSummary.summarizeObjects(
@@ -324,7 +331,7 @@ public final class SourceDatabase implements AutoCloseable {
           reader.executeScript(getSnapshotImport());
           return reader;
         },
-        RowHash.selectForSource(session),
+        rowHash,
         Set.copyOf(importedNames)::contains,
         jobCount);
   }
@@ -345,6 +352,14 @@ public final class SourceDatabase implements AutoCloseable {
   /** An open snapshot keeps the source from removing dead rows. No query may follow. */
   public void releaseSnapshot() {
     session.close();
+  }
+
+  boolean canShareSnapshot() {
+    return snapshotId != null;
+  }
+
+  List<String> queryColumn(String query) throws IOException {
+    return session.queryColumn(query);
   }
 
   ClientPrograms getPrograms() {

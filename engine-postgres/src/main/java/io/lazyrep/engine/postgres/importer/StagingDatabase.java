@@ -169,9 +169,11 @@ public final class StagingDatabase {
   }
 
   /** Loads the rows before it builds the indexes and validates the constraints. */
-  public void restoreDatabase(SourceDatabase source, Path archive, int jobCount)
+  public void restoreDatabase(
+      SourceDatabase source, Path archive, PipedTables pipedTables, int jobCount)
       throws IOException {
     List<String> arguments = createTables(source, archive);
+    pipedTables.loadTables(programs, jobCount);
     restoreSections(arguments, "--section=data", "--section=post-data", "--jobs=" + jobCount);
     finishRestore(source.fetchInheritingOwnerName(), listPopulatedViews(source, archive));
   }
