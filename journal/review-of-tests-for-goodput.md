@@ -38,4 +38,5 @@ These risks are reasoned. None was observed.
 - Product code, except for a few lines behind these verdicts.
 - Commits after 1b30f710.
 
-After this review, `test_mirrors_leave_no_trace` checks the committed version again.
+After this review, `test_mirrors_leave_no_trace` checks the committed version again. `LargeTransactionSimulationTest` simulates
+`WRITER_KEYS` again, in a test of its own. With a lock that lets single-key writers pass, that test fails for both seeds, and the other one passes.
