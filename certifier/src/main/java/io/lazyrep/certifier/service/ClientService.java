@@ -9,6 +9,7 @@ import io.lazyrep.core.certification.message.CertifierRequest;
 import io.lazyrep.core.certification.message.CertifierResponse;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
+import io.lazyrep.core.certification.message.CompressedRows;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.certification.message.Verdict;
 import io.lazyrep.core.config.ClusterConfig;
@@ -69,6 +70,11 @@ final class ClientService {
   /** Absent until a barrier has asked this node for rows. */
   private @Nullable RecentRows recentRows;
 
+  private final RowCompressor rowCompressor = new RowCompressor();
+
+  /** Within one host, a copy costs less than compression. */
+  private final boolean compressesRows;
+
   ClientService(
       Reactor reactor,
       InstantSource clock,
@@ -83,6 +89,7 @@ final class ClientService {
     this.state = state;
     this.metrics = metrics;
     leaseTicks = cluster.get(CertifierSettings.LOCK_LEASE).dividedBy(LEASE_TICK);
+    compressesRows = cluster.spansHosts();
   }
 
   void start() {
@@ -142,14 +149,11 @@ final class ClientService {
     }
   }
 
-  private Barrier addRows(Barrier barrier, long rowTableMask) {
-    if (rowTableMask == 0) {
-      return barrier;
-    }
+  private RecentRows openRecentRows() {
     if (recentRows == null) {
       recentRows = new RecentRows();
     }
-    return barrier.withRows(recentRows.listRows(barrier.scopes().sinceVersion(), rowTableMask));
+    return recentRows;
   }
 
   void sendResult(LogEntry.Request request, CommandResult result) {
@@ -284,10 +288,18 @@ final class ClientService {
             // term.
             if (term != Consensus.NO_TERM && term == consensus.getConfirmedTerm()) {
               Barrier barrier = state.get().createBarrier(request.knownVersion(), sentVersion);
+              long sinceVersion = barrier.scopes().sinceVersion();
+              long tableMask = request.rowTableMask();
+              List<CompressedRows> compressedRows = List.of();
               // A dispatcher drops its cached rows after a gap.
-              if (barrier.scopes().sinceVersion()
-                  <= Math.max(request.knownVersion(), sentVersion)) {
-                barrier = addRows(barrier, request.rowTableMask());
+              if (tableMask != 0 && sinceVersion <= Math.max(request.knownVersion(), sentVersion)) {
+                if (compressesRows) {
+                  compressedRows =
+                      rowCompressor.listBlocks(
+                          openRecentRows(), sinceVersion, barrier.committedVersion(), tableMask);
+                } else {
+                  barrier = barrier.withRows(openRecentRows().listRows(sinceVersion, tableMask));
+                }
               }
               if (request.knownVersion() != CertifierRequest.ReadBarrier.NO_VERSIONS) {
                 sentVersion = barrier.committedVersion();
@@ -297,7 +309,8 @@ final class ClientService {
                       request.round(),
                       term,
                       barrier,
-                      state.get().findMissingLocks(request.checkedLocks())));
+                      state.get().findMissingLocks(request.checkedLocks()),
+                      compressedRows));
             }
           });
     }

@@ -1,6 +1,7 @@
 package io.lazyrep.certifier.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.lazyrep.core.backup.BackupInfo;
 import io.lazyrep.core.certification.client.CertifierClient;
@@ -11,9 +12,11 @@ import io.lazyrep.core.certification.message.HeldLock;
 import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.core.certification.message.SessionId;
 import io.lazyrep.core.certification.message.Verdict;
+import io.lazyrep.core.scope.ScopeChanges;
 import io.lazyrep.core.simulation.SimulatedNetwork;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.core.writeset.Notification;
+import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.core.writeset.Writeset;
 import java.io.IOException;
@@ -82,6 +85,29 @@ class CertifierScenarioTest {
         .extracting(barrier -> barrier.scopes().sinceVersion())
         .containsExactly(0L, 1L);
     assertThat(barriers.get(1).tableVersions()).isEqualTo(barriers.get(0).tableVersions());
+  }
+
+  @Test
+  void barriersBetweenHostsDeliverTheRowsOfTheRequestedTables() {
+    long tableMask = ScopeChanges.getTableMask("s.seats");
+    List<Barrier> barriers = new ArrayList<>();
+    client.requestBarrier(0, tableMask, barriers::add);
+    certifiers.waitUntil(() -> barriers.size() == 1, TIMEOUT);
+
+    byte[] changes = {1, 2, 3};
+    TableAccess access =
+        new TableAccess(
+            "s.seats", TableAccess.Mode.WRITE, 0, new long[] {1}, new long[0], new long[] {1});
+    client.certify(
+        new TransactionId(committedVersion, 1, ++sequence),
+        new Writeset(committedVersion, false, List.of(access), List.of(), changes),
+        SESSION,
+        List.of(),
+        verdict -> client.requestBarrier(committedVersion, tableMask, barriers::add));
+    certifiers.waitUntil(() -> barriers.size() == 2, TIMEOUT);
+    assertThat(barriers.get(1).scopes().rows())
+        .extracting(ScopeChanges.Rows::version, ScopeChanges.Rows::changes)
+        .containsExactly(tuple(committedVersion + 1, changes));
   }
 
   /** Only the Raft log of certifier-3 still holds the writesets that certifier-2 lacks. */

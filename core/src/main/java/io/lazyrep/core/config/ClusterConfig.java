@@ -33,6 +33,10 @@ public record ClusterConfig(
     return nodes.stream().filter(node -> node.role() == role).toList();
   }
 
+  public boolean spansHosts() {
+    return nodes.stream().map(NodeConfig::host).distinct().count() > 1;
+  }
+
   public NodeConfig getNode(String nodeId) {
     return nodes.stream()
         .filter(node -> node.id().equals(nodeId))

@@ -3,7 +3,6 @@ package io.lazyrep.dispatcher.transaction;
 import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.config.ClusterConfig;
 import io.lazyrep.core.config.EngineKind;
-import io.lazyrep.core.config.NodeConfig;
 import io.lazyrep.core.config.Role;
 import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.runtime.Scheduler;
@@ -81,7 +80,7 @@ public record ClusterAccess(
                 versions,
                 barriers,
                 config.get(DispatcherSettings.TARGET_LAG),
-                config.nodes().stream().map(NodeConfig::host).distinct().count() > 1),
+                config.spansHosts()),
             new ContentionControl(
                 loop, replicas, config.get(DispatcherSettings.CONTENTION_CONTROL)),
             ids,

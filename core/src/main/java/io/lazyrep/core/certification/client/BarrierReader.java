@@ -156,7 +156,8 @@ final class BarrierReader implements AutoCloseable {
     openRounds.values().forEach(round -> sendRound(round, links.getPeers()));
   }
 
-  void onLeaderBarrier(Peer peer, CertifierResponse.LeaderBarrier answer) {
+  void onLeaderBarrier(Peer peer, CertifierResponse.LeaderBarrier message) {
+    CertifierResponse.LeaderBarrier answer = message.decompressRows();
     scopes.addAnswer(answer.barrier());
     Round round = openRounds.get(answer.round());
     if (round != null && (round.answer == null || round.answer.term() < answer.term())) {
