@@ -12,6 +12,7 @@ import io.lazyrep.dispatcher.config.DispatcherSettings;
 import io.lazyrep.dispatcher.freshness.ResultCache;
 import io.lazyrep.dispatcher.group.StatementGrouper;
 import io.lazyrep.dispatcher.model.DispatcherMetrics;
+import io.lazyrep.dispatcher.routing.ReplicaSubset;
 import io.lazyrep.dispatcher.rowcache.RowCache;
 import io.lazyrep.dispatcher.session.ActivityService;
 import io.lazyrep.dispatcher.session.SessionRegistry;
@@ -116,7 +117,11 @@ final class DispatcherLoop {
     latestConfig = config;
     config.nodes().stream()
         .filter(node -> node.id().equals(shared.node.id()))
-        .forEach(node -> incarnation.cluster().replicas().setZone(node.zone()));
+        .forEach(
+            node -> {
+              incarnation.cluster().replicas().setZone(node.zone());
+              incarnation.cluster().replicas().setSubset(ReplicaSubset.of(config, node));
+            });
     incarnation.cluster().updateReplicas(config);
     incarnation.activity().setReplicas(config.getNodes(Role.REPLICA));
   }

@@ -23,7 +23,7 @@ final class ActiveSet {
     /** It becomes active next, so it stays almost current. */
     STANDBY,
 
-    /** It may defer its apply and its heartbeats. */
+    /** It may defer its heartbeats, and its apply unless another event loop uses it. */
     LAZY
   }
 
@@ -58,6 +58,7 @@ final class ActiveSet {
   private List<Member> members = List.of();
 
   private List<ReplicaConnection> alwaysCurrent = List.of();
+  private ReplicaSubset subset = ReplicaSubset.ALL;
   private int targetCount = 1;
   private int overloadedUpdateCount;
   private int underloadedUpdateCount;
@@ -79,6 +80,10 @@ final class ActiveSet {
             .toList();
     alwaysCurrent = configured.stream().limit(MIN_CURRENT_COUNT).map(Member::connection).toList();
     members = configured.stream().sorted(Comparator.comparing(Member::isRemote)).toList();
+  }
+
+  void setSubset(ReplicaSubset newSubset) {
+    subset = newSubset;
   }
 
   /** Whether no dispatcher of its zone lets {@code replica} be lazy. All event loops agree. */
@@ -103,13 +108,20 @@ final class ActiveSet {
     int activeCount = Math.max(targetCount, countMinActive(candidates));
     int currentCount =
         Math.max(MIN_CURRENT_COUNT, activeCount + 1 + activeCount / ACTIVE_PER_STANDBY);
+    int inFlightCount =
+        members.stream().mapToInt(member -> member.connection().getInFlightCount()).sum();
     int precedingCount = 0;
     for (Member member : members) {
       boolean isCandidate = candidates.contains(member);
       Tier tier = precedingCount < currentCount ? Tier.STANDBY : Tier.LAZY;
-      member
-          .connection()
-          .setTier(isCandidate && precedingCount < activeCount ? Tier.ACTIVE : tier, nowNanos);
+      if (isCandidate && precedingCount < activeCount) {
+        if (subset.containsReplica(precedingCount, activeCount, inFlightCount)) {
+          tier = Tier.ACTIVE;
+        } else if (!isAlwaysCurrent(member.connection())) {
+          tier = Tier.LAZY;
+        }
+      }
+      member.connection().setTier(tier, nowNanos);
       precedingCount += isCandidate ? 1 : 0;
     }
   }

@@ -286,6 +286,10 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
         && lagNanos <= MAX_HEALTHY_LAG_NANOS;
   }
 
+  int getInFlightCount() {
+    return inFlightCount;
+  }
+
   public boolean isAlmostIdle() {
     return inFlightCount + foreignQueueLength <= MAX_IDLE_QUEUE_LENGTH;
   }

@@ -99,6 +99,10 @@ public final class ReplicaPool {
     zone = newZone;
   }
 
+  public void setSubset(ReplicaSubset subset) {
+    activeSet.setSubset(subset);
+  }
+
   /** A replica that is no longer listed gets no new transaction, and its open ones finish. */
   public void setMembers(List<NodeConfig> replicas) {
     members =

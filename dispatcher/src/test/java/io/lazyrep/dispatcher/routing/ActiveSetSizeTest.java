@@ -1,5 +1,8 @@
 package io.lazyrep.dispatcher.routing;
 
+import static io.lazyrep.dispatcher.routing.ActiveSet.Tier.ACTIVE;
+import static io.lazyrep.dispatcher.routing.ActiveSet.Tier.LAZY;
+import static io.lazyrep.dispatcher.routing.ActiveSet.Tier.STANDBY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lazyrep.core.config.NodeConfig;
@@ -48,6 +51,52 @@ class ActiveSetSizeTest {
     setMembers(false);
     runUpdates(15, replica -> replica.getId().equals("replica-1") ? 500 : 1);
     assertThat(countActive()).isEqualTo(2);
+  }
+
+  @Test
+  void usesOnlyItsSubsetUntilItHasManyRequestsInFlight() {
+    activeSet.setSubset(new ReplicaSubset(4, 8));
+    setMembers(true);
+    assertThat(listTiers())
+        .containsExactly(ACTIVE, ACTIVE, ACTIVE, STANDBY, LAZY, LAZY, LAZY, LAZY);
+
+    runUpdates(20, replica -> 100);
+    assertThat(listTiers())
+        .containsExactly(STANDBY, STANDBY, STANDBY, LAZY, ACTIVE, ACTIVE, ACTIVE, ACTIVE);
+
+    for (int count = 0; count < 32; count++) {
+      activeSet.getMembers().get(4).connection().onRequestStarted();
+    }
+    runUpdates(1, replica -> 100);
+    assertThat(listTiers()).containsOnly(ACTIVE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 16, 1",
+    "3, 16, 3",
+    "4, 16, 3",
+    "12, 16, 3",
+    "16, 16, 4",
+    "12, 4, 12",
+    "6, 32, 3"
+  })
+  void subsetsCoverEachActiveReplicaEqually(
+      int dispatcherCount, int activeCount, long expectedUserCount) {
+    for (int index = 0; index < activeCount; index++) {
+      int replicaIndex = index;
+      assertThat(
+              IntStream.range(0, dispatcherCount)
+                  .mapToObj(dispatcherIndex -> new ReplicaSubset(dispatcherIndex, dispatcherCount))
+                  .filter(subset -> subset.containsReplica(replicaIndex, activeCount, 0))
+                  .count())
+          .as("dispatchers of the replica at index %d", index)
+          .isEqualTo(expectedUserCount);
+    }
+  }
+
+  private List<ActiveSet.Tier> listTiers() {
+    return activeSet.getMembers().stream().map(member -> member.connection().getTier()).toList();
   }
 
   private void setMembers(boolean hasSeparateHosts) {
