@@ -39,6 +39,9 @@ final class CachedTable {
   /** One for each indexed key of the layout. */
   final List<Statement> loadStatements;
 
+  /** The same, with an array for the last column of each key that has {@link AdjacentScopes}. */
+  final List<Statement> blockLoadStatements;
+
   private final ValueType[] types;
 
   /** The index in a stored row of each field of the layout, or -1. */
@@ -68,11 +71,15 @@ final class CachedTable {
           Objects.requireNonNull(ValueType.find(layout.columns().get(fields[index]).typeOid()));
     }
     identityIndexes = layout.identityFields().stream().mapToInt(this::getIndex).toArray();
-    loadStatements = layout.indexedKeys().stream().map(this::createLoadStatement).toList();
+    loadStatements = layout.indexedKeys().stream().map(key -> createLoadStatement(key, false)).toList();
+    blockLoadStatements = layout.indexedKeys().stream().map(key -> createLoadStatement(key, AdjacentScopes.hasBlocks(key))).toList();
   }
 
-  /** Returns the query for the stored columns of one scope of {@code key}. */
-  private Statement createLoadStatement(ScopeKey key) {
+  /**
+   * Returns the query for the stored columns of one scope of {@code key}, or with {@code isBlock} of
+   * several. A range instead of the array could get a generic plan that scans the table.
+   */
+  private Statement createLoadStatement(ScopeKey key, boolean isBlock) {
     StringJoiner columns = new StringJoiner(", ");
     for (int field : fields) {
       columns.add(SqlText.quoteIdentifier(layout.columns().get(field).name()));
@@ -80,14 +87,15 @@ final class CachedTable {
     StringJoiner conditions = new StringJoiner(" AND ");
     List<Integer> types = new ArrayList<>();
     for (ScopeKey.Column column : key.columns()) {
+      boolean isArray = isBlock && types.size() == key.columns().size() - 1;
       types.add(
           switch (column.type()) {
-            case INTEGER -> 20;
+            case INTEGER -> isArray ? 1016 : 20;
             case TEXT -> 25;
             case UUID -> 2950;
           });
       conditions.add(
-          SqlText.quoteIdentifier(column.name()) + " OPERATOR(pg_catalog.=) $" + types.size());
+          SqlText.quoteIdentifier(column.name()) + " OPERATOR(pg_catalog.=) " + (isArray ? "ANY ($%s)" : "$%s").formatted(types.size()));
     }
     String text =
         "SELECT %s FROM %s.%s WHERE %s LIMIT %s"

@@ -31,8 +31,9 @@ final class LoadBudget {
     return credit >= MAX_CREDIT / 8 && runningCount < MAX_RUNNING_COUNT;
   }
 
-  void recordStart() {
-    credit -= LOAD_COST;
+  /** Each scope beyond the first costs one credit, because it needs no query of its own. */
+  void recordStart(int scopeCount) {
+    credit -= LOAD_COST + scopeCount - 1;
     runningCount++;
   }
 

@@ -41,6 +41,9 @@ final class ReadTemplate {
   /** Set if its role lacks a privilege on the stored columns. */
   boolean isLoadRefused;
 
+  /** Set if a load of {@link AdjacentScopes} had too many rows or bytes. */
+  boolean hasLargeScopes;
+
   ReadTemplate(
       RowRead read,
       ReportedParameters parameters,

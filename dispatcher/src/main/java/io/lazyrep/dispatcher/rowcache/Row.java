@@ -1,5 +1,7 @@
 package io.lazyrep.dispatcher.rowcache;
 
+import io.lazyrep.core.scope.ScopeType;
+
 /** The fields of one row in the stored form of {@link RowBuffer}. An instance can be reused. */
 final class Row {
   private final int[] offsets;
@@ -51,6 +53,11 @@ final class Row {
 
   long getInteger(int index) {
     return RowBuffer.readInteger(bytes, offsets[index], lengths[index]);
+  }
+
+  /** Extends the scope hash {@code seed} by a field, which must not be NULL. */
+  long hashField(int index, ScopeType type, long seed) {
+    return type.hashBinary(seed, bytes, offsets[index], lengths[index]);
   }
 
   void copyTo(RowBuffer output) {

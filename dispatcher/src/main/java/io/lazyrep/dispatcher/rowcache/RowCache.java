@@ -328,10 +328,13 @@ public final class RowCache {
 
   /** Records a miss, and returns whether the same scope has missed recently. */
   boolean recordMiss(int scope) {
-    int slot = scope & (RECENT_MISS_COUNT - 1);
-    boolean isRepeated = recentMisses[slot] == scope;
-    recentMisses[slot] = scope;
+    boolean isRepeated = hasMissed(scope);
+    recentMisses[scope & (RECENT_MISS_COUNT - 1)] = scope;
     return isRepeated;
+  }
+
+  boolean hasMissed(int scope) {
+    return recentMisses[scope & (RECENT_MISS_COUNT - 1)] == scope;
   }
 
   /** Whether a further entry for {@code scope} would evict another one. */

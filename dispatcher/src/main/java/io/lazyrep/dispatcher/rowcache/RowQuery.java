@@ -40,15 +40,7 @@ final class RowQuery {
       for (int column = 0; column < operandIndexes.size(); column++) {
         int index = operandIndexes.get(column);
         operands.copyFieldTo(index, prefix);
-        scope =
-            key.columns()
-                .get(column)
-                .type()
-                .hashBinary(
-                    scope,
-                    operands.getBytes(),
-                    operands.getOffset(index),
-                    operands.getLength(index));
+        scope = operands.hashField(index, key.columns().get(column).type(), scope);
       }
       return (int) scope;
     }

@@ -1,5 +1,6 @@
 package io.lazyrep.dispatcher.rowcache;
 
+import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.dispatcher.barrier.TransactionIds;
 import io.lazyrep.dispatcher.barrier.VersionVector;
 import io.lazyrep.dispatcher.model.LoopContext;
@@ -9,7 +10,9 @@ import io.lazyrep.dispatcher.routing.ReplicaPool;
 import io.lazyrep.dispatcher.rowcache.ReadTemplate.Plan;
 import io.lazyrep.dispatcher.rowcache.RowQuery.Access;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -188,25 +191,49 @@ public final class RowReader {
     if (template.table == null || template.table.isDropped) {
       template.table = cache.openTable(query.layout, query.fields, read.schemaVersion);
     }
-    RowCache.PendingLoad pending =
-        template.table == null ? null : cache.registerLoad(template.table, scope);
-    if (pending == null) {
+    CachedTable table = template.table;
+    RowCache.PendingLoad pending = table == null ? null : cache.registerLoad(table, scope);
+    if (table == null || pending == null) {
       return;
     }
-    // This loop may not have merged the last barrier that the cache has applied.
-    long applyingVersion = cache.getApplyingVersion();
-    long requiredVersion =
-        applyingVersion > versions.getCommittedVersion()
-            ? applyingVersion
-            : Math.max(
-                read.schemaVersion,
-                versions.getScopeVersion(query.layout.getQualifiedName(), scope));
+    RowBuffer missedPrefix = new RowBuffer();
+    missedPrefix.addBytes(prefix.bytes, 0, prefix.length);
+    List<ScopeLoad.Target> targets = new ArrayList<>();
+    targets.add(new ScopeLoad.Target(pending, missedPrefix));
+    if (!template.hasLargeScopes && !cache.isFull(scope)) {
+      for (AdjacentScopes.Scope adjacent :
+          AdjacentScopes.listScopes(access.key(), prefix, cache::hasMissed)) {
+        RowCache.PendingLoad adjacentPending = cache.registerLoad(table, adjacent.hash());
+        if (adjacentPending != null) {
+          targets.add(new ScopeLoad.Target(adjacentPending, adjacent.prefix()));
+        }
+      }
+    }
+    long requiredVersion = Math.max(read.schemaVersion, computeLoadVersion(table, targets));
     ReplicaConnection replica = replicas.choose(requiredVersion, null);
     if (replica == null) {
-      cache.cancelLoad(pending);
+      targets.forEach(target -> cache.cancelLoad(target.pending()));
       return;
     }
-    new ScopeLoad(cache, loop, budget, template, pending, prefix, replica)
+    new ScopeLoad(cache, loop, budget, template, table, targets, replica)
         .start(ids.createSessionId(0), read.state, requiredVersion);
+  }
+
+  /** Returns a version with every change that the registered {@code targets} will not collect. */
+  private long computeLoadVersion(CachedTable table, List<ScopeLoad.Target> targets) {
+    // This loop may not have merged the last barrier that the cache has applied.
+    long applyingVersion = cache.getApplyingVersion();
+    if (applyingVersion > versions.getCommittedVersion()) {
+      return applyingVersion;
+    }
+    String tableName = table.layout.getQualifiedName();
+    long version = 0;
+    for (ScopeLoad.Target target : targets) {
+      version = Math.max(version, versions.getScopeVersion(tableName, target.pending().scope));
+      if (InjectedFault.SKIP_ADJACENT_SCOPE_VERSIONS.isEnabled()) {
+        break;
+      }
+    }
+    return version;
   }
 }

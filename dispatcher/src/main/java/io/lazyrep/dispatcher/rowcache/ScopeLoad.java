@@ -6,6 +6,7 @@ import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.execution.SessionState;
+import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.scope.ScopeKey;
 import io.lazyrep.core.scope.ScopeType;
@@ -22,20 +23,23 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the rows of one scope from a replica, with the role and settings of a session that has
- * missed it. No client waits for it, so it is neither hedged nor retried.
+ * Reads the rows of one scope, and of any {@link AdjacentScopes}, from a replica, with the role and
+ * settings of a session that has missed it. No client waits for it, so it is neither hedged nor retried.
  */
 final class ScopeLoad implements Attempt.Listener, Watchdog.Watched {
   private static final long TIMEOUT_NANOS = 1_000_000_000;
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
   private static final List<Boolean> ALL_BINARY = List.of(true);
 
+  /** A registered scope, with the prefix of its entry. */
+  record Target(RowCache.PendingLoad pending, RowBuffer prefix) {}
+
   private final RowCache cache;
   private final LoopContext loop;
   private final LoadBudget budget;
   private final ReadTemplate template;
-  private final RowCache.PendingLoad pending;
-  private final RowBuffer prefix = new RowBuffer();
+  private final CachedTable table;
+  private final List<Target> targets;
   private final Attempt attempt;
   private boolean hasEnded;
 
@@ -44,31 +48,32 @@ final class ScopeLoad implements Attempt.Listener, Watchdog.Watched {
       LoopContext loop,
       LoadBudget budget,
       ReadTemplate template,
-      RowCache.PendingLoad pending,
-      RowBuffer entryPrefix,
+      CachedTable table,
+      List<Target> targets,
       ReplicaConnection replica) {
     this.cache = cache;
     this.loop = loop;
     this.budget = budget;
     this.template = template;
-    this.pending = pending;
-    prefix.addBytes(entryPrefix.bytes, 0, entryPrefix.length);
+    this.table = table;
+    this.targets = targets;
     attempt = replica.createAttempt(Runnable::run);
   }
 
   void start(SessionId sessionId, SessionState state, long requiredVersion) {
-    int keyIndex = prefix.bytes[0];
-    pending.table.markKeyLoaded(keyIndex);
-    budget.recordStart();
+    int keyIndex = targets.get(0).prefix().bytes[0];
+    table.markKeyLoaded(keyIndex);
+    budget.recordStart(targets.size());
     loop.watchdog().add(this);
     loop.metrics().recordRowCacheLoad();
-    byte[] arguments = encodeArguments(pending.table.layout.indexedKeys().get(keyIndex));
+    byte[] arguments = encodeArguments(table.layout.indexedKeys().get(keyIndex));
+    Statement statement = (isBlock() ? table.blockLoadStatements : table.loadStatements).get(keyIndex);
     attempt.run(
         new TransactionStart(
             sessionId, state, requiredVersion, false, false, false, TransactionStart.Mode.NORMAL),
         0,
         List.of(
-            new Operation.Bind("", pending.table.loadStatements.get(keyIndex), arguments),
+            new Operation.Bind("", statement, arguments),
             new Operation.Execute("", 0)),
         true,
         null,
@@ -77,7 +82,7 @@ final class ScopeLoad implements Attempt.Listener, Watchdog.Watched {
 
   private byte[] encodeArguments(ScopeKey key) {
     Row keyValues = new Row(key.columns().size());
-    keyValues.parse(prefix.bytes, 1);
+    keyValues.parse(targets.get(0).prefix().bytes, 1);
     List<byte @Nullable []> values = new ArrayList<>();
     for (int index = 0; index < key.columns().size(); index++) {
       boolean isInteger = key.columns().get(index).type() == ScopeType.INTEGER;
@@ -85,7 +90,30 @@ final class ScopeLoad implements Attempt.Listener, Watchdog.Watched {
       (isInteger ? ValueType.BIGINT : ValueType.TEXT).writeBinary(value, keyValues, index);
       values.add(value.toArray());
     }
+    if (isBlock()) {
+      values.set(values.size() - 1, encodeLastValues(key));
+    }
     return new BindArguments(ALL_BINARY, values, ALL_BINARY).encode();
+  }
+
+  private boolean isBlock() {
+    return targets.size() > 1;
+  }
+
+  /** Returns the binary form of a {@code bigint[]} with the last key column of each target. */
+  private byte[] encodeLastValues(ScopeKey key) {
+    RowBuffer array = new RowBuffer();
+    // The dimension count, the flag for NULL, the element type, the length and the lower bound
+    for (int field : new int[] {1, 0, 20, targets.size(), 1}) {
+      array.addInteger(field, Integer.BYTES);
+    }
+    Row keyValues = new Row(key.columns().size());
+    for (Target target : targets) {
+      keyValues.parse(target.prefix().bytes, 1);
+      array.addInteger(Long.BYTES, Integer.BYTES);
+      array.addInteger(keyValues.getInteger(key.columns().size() - 1), Long.BYTES);
+    }
+    return array.toArray();
   }
 
   @Override
@@ -98,7 +126,7 @@ final class ScopeLoad implements Attempt.Listener, Watchdog.Watched {
   /** Only a large result arrives in parts. */
   @Override
   public void onOutput(Attempt source, byte[] messages) {
-    cache.completeLoad(pending, prefix, null);
+    storeRows(null);
     fail();
   }
 
@@ -118,13 +146,28 @@ final class ScopeLoad implements Attempt.Listener, Watchdog.Watched {
       return;
     }
     Patch rows = decodeRows(messages);
-    cache.completeLoad(pending, prefix, rows);
+    storeRows(rows);
     end(rows == null);
+  }
+
+  /** Each entry takes only the {@code rows} of its scope. Null means that they are too many. */
+  private void storeRows(@Nullable Patch rows) {
+    if (rows == null && isBlock()) {
+      // No single scope is known to be too large.
+      template.hasLargeScopes = true;
+      cancelTargets();
+    } else {
+      targets.forEach(target -> cache.completeLoad(target.pending(), target.prefix(), rows));
+    }
+  }
+
+  private void cancelTargets() {
+    targets.forEach(target -> cache.cancelLoad(target.pending()));
   }
 
   /** Returns null if they are too many, or not those of the table's layout. */
   private @Nullable Patch decodeRows(byte[] messages) {
-    Patch rows = pending.table.createPatch();
+    Patch rows = table.createPatch();
     ByteBuffer input = ByteBuffer.wrap(messages);
     int rowCount = 0;
     // Skips BindComplete, and the notices that a session can ask for.
@@ -133,7 +176,7 @@ final class ScopeLoad implements Attempt.Listener, Watchdog.Watched {
         offset = ReadTemplate.skipMessages(messages, input.position(), "N")) {
       if (messages[offset] != 'D'
           || ++rowCount > RowCache.MAX_ROWS
-          || !pending.table.tryAddDataRow(
+          || !table.tryAddDataRow(
               rows, input.position(offset + WireFormat.HEADER_BYTES), messages)) {
         return null;
       }
@@ -143,7 +186,7 @@ final class ScopeLoad implements Attempt.Listener, Watchdog.Watched {
 
   private void fail() {
     if (!hasEnded) {
-      cache.cancelLoad(pending);
+      cancelTargets();
       end(true);
       attempt.abort();
     }
