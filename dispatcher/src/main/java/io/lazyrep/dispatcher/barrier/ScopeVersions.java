@@ -5,20 +5,14 @@ import io.lazyrep.core.scope.ScopeChanges;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * An upper bound of the version of each scope's last change. It is exact for about the last 400,000
- * scopes that have changed, unless two share their low 32 bits. One thread merges barriers, and any
- * thread may read.
- *
- * <p>A scope's low 16 bits select a bucket. Each of its entries has the next 16 bits below a
- * version, and its last element bounds the versions of the entries that were replaced.
+ * An upper bound of the version of each scope's last change. Scopes with the same low bits share a
+ * slot, which can only cause a needless wait or miss. One thread merges barriers, and any thread
+ * may read.
  */
 public final class ScopeVersions {
-  private static final int TAG_BITS = 16;
-  private static final int TAG_MASK = (1 << TAG_BITS) - 1;
-  private static final int ENTRIES_PER_BUCKET = 7;
-  private static final int BUCKET_SIZE = ENTRIES_PER_BUCKET + 1;
+  static final int SLOT_COUNT = 1 << 19;
 
-  private final AtomicLongArray buckets = new AtomicLongArray(BUCKET_SIZE << TAG_BITS);
+  private final AtomicLongArray slots = new AtomicLongArray(SLOT_COUNT);
   private long committedVersion;
 
   /** Any scope may have changed up to this version, because barriers did not reach further back. */
@@ -34,39 +28,17 @@ public final class ScopeVersions {
       unknownVersion = changes.sinceVersion();
     }
     for (int index = 0; index < changes.entries().length; index++) {
-      raiseVersion(changes.getScope(index), changes.getVersion(index));
+      int slot = toSlot(changes.getScope(index));
+      slots.setRelease(slot, Math.max(slots.getPlain(slot), changes.getVersion(index)));
     }
     committedVersion = barrier.committedVersion();
   }
 
-  private void raiseVersion(int scope, long version) {
-    int start = (scope & TAG_MASK) * BUCKET_SIZE;
-    int tag = scope >>> TAG_BITS;
-    int oldest = start;
-    for (int slot = start; slot < start + ENTRIES_PER_BUCKET; slot++) {
-      long entry = buckets.getPlain(slot);
-      if ((entry & TAG_MASK) == tag) {
-        buckets.setRelease(slot, Math.max(entry, (version << TAG_BITS) | tag));
-        return;
-      }
-      oldest = entry < buckets.getPlain(oldest) ? slot : oldest;
-    }
-    // A reader that no longer finds the replaced entry must find the raised bound.
-    int bound = start + ENTRIES_PER_BUCKET;
-    buckets.setRelease(
-        bound, Math.max(buckets.getPlain(bound), buckets.getPlain(oldest) >>> TAG_BITS));
-    buckets.setRelease(oldest, (version << TAG_BITS) | tag);
+  long getVersion(long scope) {
+    return Math.max(slots.getAcquire(toSlot(scope)), unknownVersion);
   }
 
-  long getVersion(long scope) {
-    int start = ((int) scope & TAG_MASK) * BUCKET_SIZE;
-    int tag = (int) scope >>> TAG_BITS;
-    long version = 0;
-    for (int slot = start; slot < start + ENTRIES_PER_BUCKET; slot++) {
-      long entry = buckets.getAcquire(slot);
-      version = (entry & TAG_MASK) == tag ? Math.max(version, entry >>> TAG_BITS) : version;
-    }
-    return Math.max(
-        Math.max(version, buckets.getAcquire(start + ENTRIES_PER_BUCKET)), unknownVersion);
+  private static int toSlot(long scope) {
+    return (int) scope & (SLOT_COUNT - 1);
   }
 }

@@ -13,31 +13,25 @@ class ScopeVersionsTest {
   private final ScopeVersions versions = new ScopeVersions();
 
   @Test
-  void aChangeDoesNotRaiseTheOtherScopesOfItsBucket() {
+  void aChangeDoesNotRaiseTheScopesOfOtherSlots() {
     for (int version = 1; version <= 1000; version++) {
-      merge(version, createScope(1 + version % 6));
+      merge(version, 1 + version % 6);
     }
-    assertThat(versions.getVersion(createScope(1))).isEqualTo(996);
-    assertThat(versions.getVersion(createScope(7))).isZero();
+    assertThat(versions.getVersion(1)).isEqualTo(996);
+    assertThat(versions.getVersion(7)).isZero();
   }
 
   @Test
-  void aReplacedScopeKeepsAnUpperBound() {
+  void scopesThatShareASlotKeepAnUpperBound() {
     Random random = new Random(1);
     Map<Integer, Long> expected = new HashMap<>();
     for (long version = 1; version <= 2000; version++) {
-      int scope = createScope(random.nextInt(-10, 10));
+      int scope = random.nextInt(-10, 10) * ScopeVersions.SLOT_COUNT + random.nextInt(3);
       merge(version, scope);
       expected.put(scope, version);
       expected.forEach(
           (each, changed) -> assertThat(versions.getVersion(each)).isGreaterThanOrEqualTo(changed));
-      assertThat(versions.getVersion(createScope(99))).isLessThan(Math.max(1, version - 6));
     }
-  }
-
-  /** All are in one bucket. */
-  private static int createScope(int tag) {
-    return (tag << 16) | 0xfffe;
   }
 
   private void merge(long version, int scope) {
