@@ -74,3 +74,21 @@ A dynamic archive cut `status` on two cores from 1.32, 1.24 and 1.08 s to 0.56, 
 a starting node, the saving was lost in the noise (3.2 and 3.6 s of CPU without it, 3.4 and 4.8 s
 with it). On Java 17 the archive needs a training run for each JDK and each build, so it cannot be
 shipped in the release archive. It is the next step if commands must start faster.
+
+## Huge pages, and the young generation of large clusters
+
+A dispatcher's profile is flat, but code that runs once a millisecond was slow out of proportion: sorting four replicas took 15 µs.
+That suggested misses in the caches and the TLB, which nested paging makes costly. [The comparison](dispatcher-cost.md#jvm-and-transport)
+ran the options side by side in one cluster.
+
+| option | gain in a dispatcher's CPU per transaction | decision |
+|---|---|---|
+| `UseTransparentHugePages` | 9, 11 and 7% | On for every node and the driver. Only dispatchers were measured. |
+| A young generation of 192 MB instead of 48 | 6 and 0%; 2% with huge pages | For dispatchers and agents of 8 or more replicas, unless the operator sets a heap size |
+
+The second one is meant for the p99. A dispatcher allocates about 6 KB per transaction. At 6,500 per second it paused for 4.3 ms every 0.6 s,
+which at the full rate would be over 3% of the time, and so part of the p99. With 192 MB it paused 14 and 13 times instead of 53 and 49, for 6.1 and 4.2 ms
+instead of 8.9 and 5.0. In 115 s, a lazy replica's agent paused for 1,928 ms with 48 MB, 1,088 ms with 128 MB, and 407 ms with 256 MB and a larger old generation.
+Small clusters keep 48 MB, because the default one must fit in 3 GB. The effect on the full-size job's p99 was not measured alone.
+
+Wrong guess: two earlier comparisons had found nothing for huge pages. Their noise was larger than a tenth of one role's cost.
