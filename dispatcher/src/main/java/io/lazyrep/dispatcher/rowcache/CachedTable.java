@@ -71,13 +71,17 @@ final class CachedTable {
           Objects.requireNonNull(ValueType.find(layout.columns().get(fields[index]).typeOid()));
     }
     identityIndexes = layout.identityFields().stream().mapToInt(this::getIndex).toArray();
-    loadStatements = layout.indexedKeys().stream().map(key -> createLoadStatement(key, false)).toList();
-    blockLoadStatements = layout.indexedKeys().stream().map(key -> createLoadStatement(key, AdjacentScopes.hasBlocks(key))).toList();
+    loadStatements =
+        layout.indexedKeys().stream().map(key -> createLoadStatement(key, false)).toList();
+    blockLoadStatements =
+        layout.indexedKeys().stream()
+            .map(key -> createLoadStatement(key, AdjacentScopes.hasBlocks(key)))
+            .toList();
   }
 
   /**
-   * Returns the query for the stored columns of one scope of {@code key}, or with {@code isBlock} of
-   * several. A range instead of the array could get a generic plan that scans the table.
+   * Returns the query for the stored columns of one scope of {@code key}, or with {@code isBlock}
+   * of several. A range instead of the array could get a generic plan that scans the table.
    */
   private Statement createLoadStatement(ScopeKey key, boolean isBlock) {
     StringJoiner columns = new StringJoiner(", ");
@@ -95,7 +99,9 @@ final class CachedTable {
             case UUID -> 2950;
           });
       conditions.add(
-          SqlText.quoteIdentifier(column.name()) + " OPERATOR(pg_catalog.=) " + (isArray ? "ANY ($%s)" : "$%s").formatted(types.size()));
+          SqlText.quoteIdentifier(column.name())
+              + " OPERATOR(pg_catalog.=) "
+              + (isArray ? "ANY ($%s)" : "$%s").formatted(types.size()));
     }
     String text =
         "SELECT %s FROM %s.%s WHERE %s LIMIT %s"

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the rows of one scope, and of any {@link AdjacentScopes}, from a replica, with the role and
- * settings of a session that has missed it. No client waits for it, so it is neither hedged nor retried.
+ * settings of a session that has missed it. No client waits for it, so it is neither hedged nor
+ * retried.
  */
 final class ScopeLoad implements Attempt.Listener, Watchdog.Watched {
   private static final long TIMEOUT_NANOS = 1_000_000_000;
@@ -67,14 +68,13 @@ final class ScopeLoad implements Attempt.Listener, Watchdog.Watched {
     loop.watchdog().add(this);
     loop.metrics().recordRowCacheLoad();
     byte[] arguments = encodeArguments(table.layout.indexedKeys().get(keyIndex));
-    Statement statement = (isBlock() ? table.blockLoadStatements : table.loadStatements).get(keyIndex);
+    Statement statement =
+        (isBlock() ? table.blockLoadStatements : table.loadStatements).get(keyIndex);
     attempt.run(
         new TransactionStart(
             sessionId, state, requiredVersion, false, false, false, TransactionStart.Mode.NORMAL),
         0,
-        List.of(
-            new Operation.Bind("", statement, arguments),
-            new Operation.Execute("", 0)),
+        List.of(new Operation.Bind("", statement, arguments), new Operation.Execute("", 0)),
         true,
         null,
         this);
