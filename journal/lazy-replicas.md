@@ -71,13 +71,37 @@ A standby keeps at most 500 writesets, or 15 ms of work.
 
 At scale 200, on 4 cores and with the chosen code, 2,000 per batch cost 23, 24 and 25 µs per writeset in the backend, and 27,000 cost 16, 16 and 17.
 With the agent that is 63, 72 and 71 ms/s against 66, 62 and 67. **So the gain of the deep batch is only about 6% there**, because the agent still loses
-most of it: a third of its time is collections, in a young generation of 48 MB. A larger one was not measured. 98% of the seats' updates stayed HOT.
+most of it: a third of its time is collections, in a young generation of 48 MB. 98% of the seats' updates stayed HOT.
 
 **Merging once for all replicas** was not built. The agent spends 6 to 9 µs per writeset, of which about 2.5 are merging and encoding. The backend's
 14 would stay. Replicas would need common batch boundaries, so all would apply at once, and the running hash could not verify what they get.
 
 **Other statements** were not tried again: [the earlier comparison](postgres-replay-cost.md) found 10% between all forms. The profile is
 still B-tree descents, pruning and the heap update.
+
+## The profile of a lazy replica
+
+Scale 100 at about 2,800 writesets per second. A lazy replica took about 3.5 µs per transaction of the mix in its agent, and 4.5 in its backend.
+
+| process | share of its samples |
+|---|---|
+| Backend | `_bt_compare` 9.5%, the named functions of pruning 9%, buffer lookups 3.5%, `LWLockRelease` 2.7%. Reading the array of images is about 3%, and the `ANY` of the `MERGE` 1%. |
+| Agent | Collections 26%, of which full ones 11%; decoding, merging and sorting 17%; waiting for events 10% |
+
+Updates are already sorted, and need one index probe each. So other parameter formats could save 3% of the backend at most, and a parser without
+allocations 2% of the agent. Neither was built. Sorted insertions were rejected, because they would change the order in which a scan returns rows.
+The kernel offered no huge pages for shared memory.
+
+Four lazy agents ran side by side with other heaps, and a limit of 12 s that gave them the batches of the full-size job. One run, in about 115 s:
+
+| heap; young generation | young collections, ms | full ones, ms | longest young one, ms | agent's µs per transaction, in four parts of the run |
+|---|---|---|---|---|
+| 128 MB; 48 MB | 1,172 | 756 | 54 | 4.27, 3.70, 3.68, 3.37 |
+| 256 MB; 48 MB | 1,182 | 289 | 46 | 3.48, 3.27, 3.23, 2.51 |
+| 256 MB; 128 MB | 945 | 143 | 111 | 3.56, 3.29, 3.22, 2.98 |
+| 384 MB; 256 MB | 407 | 0 | 84 | 2.78, 3.15, 3.07, 2.91 |
+
+The queue survives its collections unless the young generation outlasts a batch. [The options](local-jvm-options.md) have the chosen size.
 
 ## Idle traffic
 

@@ -41,6 +41,7 @@ Transactions that start together get their replies together, and so tend to send
 | The backend returns to its savepoint after each write, and at the end of each segment. | `SKIP_SHARED_ROLLBACK` | A dirty read |
 | A statement follows a repetition of each earlier write that it can depend on, and of those that these depend on. | `SKIP_REPEATED_WRITES` | A missed own write |
 | A transaction that leaves the shared backend keeps its snapshot. | `SKIP_SNAPSHOT_IMPORT` | A changed snapshot |
+| The block of the reserved backend begins between the arrival of its transaction and the first result. | None: a temporary switch | A late `now()` |
 | A transaction joins a snapshot only while no later version has been applied. | `JOIN_OLD_SNAPSHOT` | A stale read |
 
 A repetition writes the same rows, because the snapshot is the same and the statement has no join or subquery. It fails if the applier
@@ -53,9 +54,8 @@ Three things differ from a backend of one's own:
   native locks of its replica's other transactions: drains skip them. So a leased run waits until all have imported their snapshots.
 - **Schema changes.** The applier no longer aborts an idle reader. After a schema change the repetition compares the results.
   Making all transactions import first was rejected: new backends wait for the change, so unrelated transactions would be aborted.
-- **The start time.** After an import, `now()` would be later than the snapshot, which is [a known bug](bugs/now-follows-first-read.md),
-  and no command can set it. So the transaction moves, as one with an early snapshot does, and a predictor makes that rare.
-  At first every stable function, `SET` and savepoint caused such a move, which gave needless `40001` errors to readers.
+- **The start time.** After an import, `now()` would be later than the snapshot, and no command can set it. See
+  [below](#the-start-time).
 
 A repetition can wait for a lock that it should have held. Its first limit was a timeout of 1 s, during which the holder could wait
 for the import at home. Now the agent asks the server for blockers every 50 ms.
@@ -107,6 +107,52 @@ window that worked off a backlog. A statement then waited 0.4 ms for its round t
 2.7 ms for their version. A second open loop never caught up with the backlog of its cold start. Its backends took 145, 139 and 146 µs
 against 73, 69 and 54.
 
+## The start time
+
+At first a transaction that could read its start time moved to a new snapshot, and a predictor made that rare. `now()` was then late,
+and even a reader got `40001` if an earlier result had changed. That code is in the parent of commit 570ee163.
+
+| option | verdict |
+|---|---|
+| Continue on the imported snapshot | `now()` would follow the snapshot, which is [a wrong answer](bugs/now-follows-first-read.md) instead of an error. |
+| Replace `now()` by a function that reads a parameter | `CURRENT_TIMESTAMP` and `'now'` call no function, and defaults and routines contain them. |
+| Run the statement on the shared backend, or take that over | It serves one holder of a snapshot, and its block can be 20 ms older than the transaction. |
+| Remember such a shape for ever | The first transaction still fails, after each restart. |
+| **Begin an empty block on a reserved backend, and import into that** | Chosen. It is exact, and needs no analysis of what a statement can read. |
+
+The block begins while the first statement runs, and the first result waits for it. A backend that was not needed stays in its
+block for 50 ms, so the next transaction needs only one `ROLLBACK AND CHAIN`.
+
+**The fix costs about 5% of the CPU on ten cores**, and was not measured on 32. I had expected 9 µs per transaction of the mix, for
+one wake-up in 13% of them. The backends take 14 more. Scale 100, 160 connections, alternating windows of 4 s; the first window of each
+cluster is omitted, because its sample missed the backends:
+
+| 9 replicas | executing backends | agents | all processes | per second |
+|---|---|---|---|---|
+| No reservation | 81, 77, 78, 78 | 91, 90, 94, 96 | 503, 496, 513, 525 | 14,623, 15,883, 15,393, 15,596 |
+| **Reservation** | 88, 99, 94 | 100, 99, 98 | 517, 551, 549 | 15,444, 14,700, 14,896 |
+| And ten times the idle timeouts of shared and spare backends | 96, 94, 88, 90 | 103, 99, 103, 97 | 552, 541, 536, 526 | 13,108, 14,341, 15,443, 14,244 |
+
+A first cluster of 7 replicas, on a busier host, had 85, 83 and 88 µs in the backends against 118 and 110. I guessed that backends
+which circulate through the pool were the cause. The last row refutes that.
+
+A move from an [early snapshot](early-snapshots.md#avoiding-new-aborts) can still give a reader `40001` before an unexpected `now()`.
+
+## Each rule alone
+
+Three replicas on ten cores, otherwise as above, in five rounds. The host was busy in the last one.
+
+| | executing backends, µs | per second, in thousands | verdict |
+|---|---|---|---|
+| All rules | 81, 82, 83, 105 | 19.0, 18.8, 18.3, 13.7 | |
+| New transactions join no open snapshot | 119, 108, 108, 126, 118 | 15.4, 17.5, 17.3, 14.9, 14.4 | Joining is kept. |
+| First runs do not wait for a busy backend | 113, 96, 93, 92, 118 | 16.1, 18.1, 18.9, 17.3, 13.5 | Waiting is kept. |
+| Every earlier write is repeated, whatever its table | 104, 106, 84, 104, 118 | 16.9, 15.8, 20.1, 15.1, 13.3 | The filter is kept. |
+| Any spare backend instead of the last used one | 84, 89, 81, 89, 100 | 18.7, 17.2, 18.7, 15.8, 14.0 | **The preference is removed.** Commit 570ee163 has it. |
+| No reservation | 74, 75, 67, 76, 88 | 17.9, 17.5, 19.2, 16.7, 13.3 | |
+
+Without the preference, the cluster of 9 replicas had 93, 99, 90 and 85 µs against 88, 99 and 94, and that of 7 had 97, 95 and 87 against 118 and 110.
+
 ## What the other tests found
 
 The engine's tests, three differential tests and five migration and lease tests also ran once with `postgres.sharing_threshold = 0`.
@@ -124,4 +170,4 @@ The engine's tests, three differential tests and five migration and lease tests 
   original function an update took 71 µs, and with a PL/pgSQL wrapper 72, which however adds 5 µs to an unshared one. The originals
   are replaced, and users' objects refer to their ids. Either saves about 1% of a transaction, so neither was built.
 - The agent's profile is flat: system calls and wake-ups take a quarter, and building writesets 16%, in which no method has 2%.
-- An interactive transaction with `now()`, a sequence or a savepoint is never shared.
+- An interactive transaction leaves the shared backend at `now()`, a sequence or a savepoint.
