@@ -95,14 +95,13 @@ final class SharingLane {
     }
   }
 
-  /** Prefers a snapshot that exists, and then the backend whose caches are the warmest. */
+  /** Prefers a snapshot that exists. */
   private @Nullable SharedBackend findBackend(boolean canJoinSnapshot) {
     SharedBackend spare = null;
     for (SharedBackend backend : backends) {
       if (canJoinSnapshot && backend.isIdle() && backend.hasCurrentSnapshot()) {
         return backend;
-      } else if (backend.isSpare()
-          && (spare == null || backend.getStateChangeNanos() - spare.getStateChangeNanos() > 0)) {
+      } else if (spare == null && backend.isSpare()) {
         spare = backend;
       }
     }
