@@ -53,3 +53,9 @@ def test_fast_paths_keep_their_invariants(cluster):
 @mark_cluster("TRUST_LOCK_ANNOUNCEMENT")
 def test_trusted_announcement_loses_the_lock(cluster):
     wait_for_result(lambda: loses_awaited_lock(cluster), "a lost lock")
+
+
+@mark_cluster("IGNORE_CODE_BESIDE_LOCK_CALL")
+def test_ignored_code_loses_a_write(cluster):
+    cluster.retry_transaction(RECORDING_SCHEMA)
+    wait_for_result(lambda: loses_write_in_lock_key(cluster), "a lost write")

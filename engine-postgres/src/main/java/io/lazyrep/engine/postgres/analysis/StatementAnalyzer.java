@@ -3,6 +3,7 @@ package io.lazyrep.engine.postgres.analysis;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.lazyrep.core.execution.Analysis;
+import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.core.scope.ScopeKey;
 import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.Table;
@@ -306,7 +307,8 @@ public final class StatementAnalyzer {
               && !usesSequence
               && !reach.readsAddress()
               && tree.functions.removeAll(lockFunctions)
-              && facts.safeObjects().findTableSet(tree, catalog.get()) != null;
+              && (facts.safeObjects().findTableSet(tree, catalog.get()) != null
+                  || InjectedFault.IGNORE_CODE_BESIDE_LOCK_CALL.isEnabled());
       return new StatementFacts(
           isLockingQuery || reach.takesLocks() ? Analysis.UNKNOWN_LOCKING : Analysis.UNKNOWN,
           List.of(),
