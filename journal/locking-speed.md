@@ -32,10 +32,36 @@ runs beside the statement, and a shorter interval between barriers or between lo
 | The leader announces the release of an advisory lock | Advisory lock, two series | 173, 187, 185; 273, 280, 234 | 172, 182, 211; 252, 323, 273 |
 | **Removed** (ced5b8a0): a finished writeset passes its barrier | TPC-B | 1,162, 1,375, 1,387 | 1,242, 1,371, 1,128 |
 
-Two of these gains are not established. The announcement stays because it serves waiters in order, where each used to race every 15 to
-30 ms. The comparison of keys stays because its alternative asks each of n finishers' backends up to n times.
-These were not measured alone: the verification during the hop to the dispatcher, the scope of a locking query, no gate for a write on
-a fixed snapshot, and no barrier before a draw.
+### The remaining shortcuts, each alone
+
+The table above left six gains open. These runs used 10 cores of their own, but the VM's other cores were saturated, and one client's
+TPC-B transaction took 12 ms. So the rates are low, and only neighboring windows compare. Series A has three runs of 3 s for each
+side. Series B is one `pgbench` run, in which the switch alternates every 1.5 s. Both are at `READ COMMITTED` unless marked SI.
+
+| shortcut | workload, series | per second without | with | verdict |
+|---|---|---|---|---|
+| The announcement of an advisory lock's release, against polls every 15 to 30 ms | Advisory lock, A | 123, 113, 122 | 184, 181, 126 | Kept: 10 of 11 pairs. In B, the p99 falls from 890 to 428 ms. |
+| | B | 155, 117, 213, 183, 197, 188, 262, 284 | 281, 157, 219, 211, 218, 236, 238, 295 | |
+| Only finishers with conflicting keys are verified | TPC-B, A | 554, 693, 693 | 628, 909, 785 | Kept: 12 of 17 pairs, and 11% in B |
+| | Transfers, A | 325, 504, 221 | 339, 453, 427 | |
+| | Checkout, A | 205, 363, 387 | 260, 354, 310 | |
+| | TPC-B, B | 961, 1,055, 1,064, 1,101, 1,067, 1,179, 1,113, 876 | 1,298, 1,447, 1,328, 1,124, 1,088, 1,059, 1,066, 942 | |
+| The verification runs during the hop to the dispatcher | TPC-B, A | 440, 619, 617 | 628, 909, 785 | Kept: 12 of 14 pairs, and 17% in B |
+| | Transfers, A | 381, 341, 259 | 339, 453, 427 | |
+| | TPC-B, B | 905, 875, 1,069, 1,086, 1,024, 1,179, 991, 864 | As above | |
+| A locking query waits only for its scope | Transfers, A | 294, 371, 393 | 339, 453, 427 | Kept: 11 of 14 pairs; 22% for the checkout, and 4% in B |
+| | Checkout, A | 220, 266, 274 | 260, 354, 310 | |
+| | Transfers, B | 959, 858, 748, 668, 701, 669, 669, 633 | 760, 874, 845, 670, 692, 919, 734, 625 | |
+| No barrier before a draw | Transfers, A | 524, 456, 372 | 339, 453, 427 | Kept: 33% for the checkout with its four draws, and nothing for one draw. It only deleted code. |
+| | Checkout, A | 200, 232, 264 | 260, 354, 310 | |
+| | Transfers, B | 812, 761, 836, 795, 736, 762, 596, 589 | As above | |
+| No gate for a write on a fixed snapshot | Transfers SI, A | 225, 281, 292 | 207, 293, 439 | **Removed** (added in ced5b8a0): 16 of 25 pairs, and -3 to 18%, which is within the noise |
+| | Checkout SI, A | 370, 411, 377 | 263, 425, 444 | |
+| | TPC-B SI, A | 794, 643, 650 | 608, 663, 763 | |
+| | Transfers SI, B | 635, 785, 620, 239, 765, 594, 593, 535 | 766, 908, 876, 393, 577, 585, 587, 528 | |
+| | TPC-B SI, B | 843, 812, 926, 761, 701, 628, 981, 945 | 847, 928, 942, 780, 1,004, 684, 819, 894 | |
+
+[Predicted footprints](predicted-footprints.md#speed) have their own page.
 
 ### The gate
 
@@ -75,12 +101,22 @@ for each row, with a reply file and an update of `pg_sequence`. `IdentityInserti
 `OVERRIDING SYSTEM VALUE`. The caller must have the privilege on that column, and the position of an invalid literal is corrected. A
 statement without a column list, or with `DEFAULT` for that column, still fills the native cache.
 
+**Invariant:** a value is planned only for the first execution of a run, so a session's values rise in the order of its statements. With
+`PLAN_DRAW_AFTER_EXECUTE`, `test_planned_identity_values.py` finds a value that is below those of the preceding statement.
+
 ### Advisory locks
 
 A lock function counted as user code, so the holder wrote through capture triggers, and its `COMMIT` took 1.9 to 2.4 ms for an extraction and a
 lock list. Without triggers, a schema change during the statement must abort the transaction, because a new function could hide the
 built-in one. A migration tool waits for its lock during schema changes. So the exemption covers only transaction-level locks that are the
 whole first run: the dispatcher waits for those without a backend, and repeats the run.
+
+`test_advisory_fast_paths.py` checks two invariants.
+
+| invariant | injected fault | its effect |
+|---|---|---|
+| An exempt statement calls nothing but built-in functions that cannot write. | `IGNORE_CODE_BESIDE_LOCK_CALL` | The write of a function that computes the key is lost. |
+| The announcement of a release only advances the next request, and the log decides each grant. | `TRUST_LOCK_ANNOUNCEMENT` | The waiter does not hold its lock. I expected two holders, but the confirmation of its reply ends its session first. |
 
 ## What remains
 
@@ -130,6 +166,38 @@ are 0.6 to 1 of those at `READ COMMITTED`.
 
 The on-sale (scale 20, 128 connections) made 14,000, 12,700 and 13,600 per second at `READ COMMITTED`, between 19,500, 22,200 and
 22,300 at the default level. All its writes then run at home, on that thread and without shared backends.
+
+### The on-sale beside a job queue and a migration
+
+The target is 0.95 of the rate alone, and it is missed. The cluster had 4 replicas on 10 cores of a saturated VM, at scale 40 with 160
+connections in a closed loop. Four clients at `READ COMMITTED` each inserted a job, and took one in a function with `SKIP LOCKED`. They were
+offered 100 jobs per second, and completed 24 to 48. Each window of 10 s had one `ALTER TABLE orders ADD COLUMN`, near its eighth second.
+
+| | alone | beside | ratio |
+|---|---|---|---|
+| Per second, whole window | 12,042, 13,633, 10,922 | 7,703, 9,293, 8,103 | 0.64, 0.68, 0.74 |
+| Per second, the 7 s before the migration | 10,590, 13,002, 10,249 | 9,479, 12,146, 9,473 | 0.90, 0.93, 0.92 |
+| Update p99, ms | 87, 76, 88 | 556, 328, 182 | |
+
+The statement took 0.6 to 2.2 s, and some updates waited 1.4 to 2.8 s. In a closed loop they soon hold every connection, so the migration
+costs about 2 s of all traffic. I did not profile that stall. One transaction got `40001`, and no answer was wrong.
+
+### The limit
+
+This profile is that of the home's agent at 587 TPC-B transactions per second, on the saturated VM. Its event loop used 0.76 cores, and all
+its other threads 0.02.
+
+| share of that thread's 5,649 samples | % |
+|---|---|
+| Socket writes, mostly the wake-up of the receiver | 29 |
+| Socket reads and `epoll_wait` | 12 |
+| The message codecs | 7 |
+| The grants of leased tables, and their sets | 6 |
+| The verification of locks and the gate | 5 |
+| All other classes, of which none is above 2.3% | 41 |
+
+So no local change can give the factor of four. Every design that was built against it is in the tables above: they shorten the hold of a
+lock or remove work from this thread, and together raised TPC-B by about 40%. None of the following is built.
 
 | next step | expected gain (reasoned) |
 |---|---|

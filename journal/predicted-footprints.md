@@ -29,13 +29,23 @@ left, so reads and errors rely on the invariant.
 
 ## Options
 
-Judged by reasoning. No speed was measured.
+Judged by reasoning.
 
 | question | chosen | rejected |
 |---|---|---|
 | Source | Names, as an upper bound | The lock lists of earlier executions. A new branch of a trigger is then a miss, which gives `40001` to a client that is alone. |
 | Message | The probe's `Analysis.tables` | A field in each statement's analysis. That depends on the search path, and is unusable after the first routine. |
 | Index | One query at the first probe after a schema change | A part of `CodeIndex`. It puts all triggers under one name, and its reload would slow each migration. |
+
+## Speed
+
+The on-sale ran beside a job queue whose workers call a function at `READ COMMITTED`, and beside one `ADD COLUMN`
+([method](locking-speed.md#the-on-sale-beside-a-job-queue-and-a-migration)). A temporary switch alternated in one warm cluster.
+
+| | per second |
+|---|---|
+| The function leases all tables | 4,520, 7,553, 4,967 |
+| It leases its predicted table | 7,703, 9,293, 8,103 |
 
 ## Tests
 

@@ -23,26 +23,17 @@ final class GateDependencies {
 
   private RowDependencies batchRows = RowDependencies.NONE;
 
-  private boolean takesSnapshot;
-
-  /** No later commit is visible to it, and its writes wait for a pending one natively. */
-  private boolean hasFixedSnapshot;
-
   /** {@code plan} is that of {@code batch} and its {@code statements}. */
   void planBatch(
       Batch batch, List<BatchPlanner.StatementFacts> statements, BatchPlan plan, boolean finish) {
     batchRows = RowDependencies.NONE;
     batchDeferredRows = RowDependencies.NONE;
-    takesSnapshot = false;
     if (plan.isOpaque() || batch.resumesPortal() || !statements.stream().allMatch(this::isPlain)) {
       batchRows = RowDependencies.ofTables(plan.accessedTables());
       batchDeferredRows = batchRows;
       return;
     }
     for (BatchPlanner.StatementFacts facts : statements) {
-      if (hasFixedSnapshot && !facts.locksRows()) {
-        continue;
-      }
       RowDependencies rows = listRows(batch, facts.statement(), facts.analysis());
       batchRows = batchRows.union(rows);
       // The analysis of a query that also writes does not report its locks.
@@ -50,8 +41,7 @@ final class GateDependencies {
         batchDeferredRows = batchDeferredRows.union(rows);
       }
     }
-    takesSnapshot = batch.findOnlyExecution() != null && !batchRows.isEmpty();
-    if (finish && !hasFixedSnapshot) {
+    if (finish) {
       batchRows = batchRows.union(deferredRows);
     }
   }
@@ -61,10 +51,7 @@ final class GateDependencies {
     return batchRows;
   }
 
-  /** {@code keepsSnapshot} tells whether the batch has succeeded at snapshot isolation. */
-  void recordBatchEnd(boolean keepsSnapshot) {
-    hasFixedSnapshot |= takesSnapshot && keepsSnapshot;
-    takesSnapshot = false;
+  void recordBatchEnd() {
     deferredRows = deferredRows.union(batchDeferredRows);
     batchDeferredRows = RowDependencies.NONE;
   }

@@ -399,10 +399,7 @@ public final class LeasePlacement implements HomePlacement {
     current = BatchPlan.EMPTY;
     added = BatchPlan.EMPTY;
     indirectLocks.forgetBatch();
-    dependencies.recordBatchEnd(
-        !transaction.runsAtReadCommitted()
-            && transaction.hasStarted()
-            && !transaction.getAttempt().hasFailedRun());
+    dependencies.recordBatchEnd();
     if (finish) {
       release();
     } else {

@@ -452,13 +452,13 @@ class LeaseTest {
   }
 
   @Test
-  void makesAWriteOnAFixedSnapshotWaitForNoCommit() {
+  void makesLocksAndWritesAtSnapshotIsolationWaitForTheCommitsOfTheirTable() {
     client.query("BEGIN");
     client.query(LOCK_SEAT);
     assertThat(getLastHomeRequest().dependencies().tables()).isEqualTo(SEATS);
 
     client.query("UPDATE seats");
-    assertThat(getLastHomeRequest().dependencies().isEmpty()).isTrue();
+    assertThat(getLastHomeRequest().dependencies().tables()).isEqualTo(SEATS);
 
     client.query(LOCK_SEAT + " NOWAIT");
     assertThat(getLastHomeRequest().dependencies().tables()).isEqualTo(SEATS);
