@@ -17,7 +17,7 @@ except roles that the log cannot create: superusers, replication roles and membe
 |---|---|
 | Remove the local grants during the trial, which would refuse only DDL that needs them | The trial of a large transaction commits. |
 | Repeat a replay that got `42501` as a superuser | Client code could raise that error on purpose. |
-| Refuse all DDL while any local grant exists | `GRANT pg_monitor` is possible only on the server, and is harmless. |
+| Refuse all DDL while any local grant exists | `GRANT pg_monitor` was possible only on the server, and is harmless. |
 
 **Wrong guesses.** "What the applier has written is logged" also adopted a local role that the log had just renamed out of its way;
 an existing test caught it. And the advice of the new error exposed another bug: after a direct `REVOKE`, the same `GRANT` through a

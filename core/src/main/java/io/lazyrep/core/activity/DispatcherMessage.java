@@ -26,4 +26,9 @@ public sealed interface DispatcherMessage {
 
   /** A client's CancelRequest for a session of another dispatcher. The reply is CancelForwarded. */
   record ForwardCancel(long requestId, int processId, int secret) implements DispatcherMessage {}
+
+  /** The reply to ListStatements. {@code resetMicros} is the time of the last complete reset. */
+  record Statements(
+      long requestId, List<StatementStatistics> statements, long evictionCount, long resetMicros)
+      implements DispatcherMessage {}
 }

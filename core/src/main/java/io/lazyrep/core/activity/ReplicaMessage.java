@@ -1,6 +1,7 @@
 package io.lazyrep.core.activity;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The other direction of {@link DispatcherMessage}. */
 public sealed interface ReplicaMessage {
@@ -24,4 +25,11 @@ public sealed interface ReplicaMessage {
    * The session has the request of a ForwardCancel, or no responding dispatcher has the session.
    */
   record CancelForwarded(long requestId) implements ReplicaMessage {}
+
+  record ListStatements(long requestId) implements ReplicaMessage {}
+
+  /** A null {@code user} and a {@code queryId} of 0 match all statements. The reply is Found. */
+  record ResetStatements(
+      long requestId, @Nullable String user, long queryId, boolean resetsOnlyExtremes)
+      implements ReplicaMessage {}
 }

@@ -28,6 +28,9 @@ public record SessionState(
   /** Starts the variable of each custom parameter that the session has assigned. */
   public static final String CUSTOM_SETTING_PREFIX = "setting:";
 
+  /** The key in {@code defaults} of the stored default of {@code log_min_duration_statement}. */
+  public static final String LOG_THRESHOLD_KEY = "lazyrep.log_min_duration";
+
   /** Starts the variable that holds the text of each SQL {@code PREPARE} on PostgreSQL. */
   public static final String PREPARED_TEXT_PREFIX = "prepared:";
 

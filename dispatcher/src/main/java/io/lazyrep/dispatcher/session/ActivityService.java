@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** Answers the replicas' requests about the sessions of one event loop. */
+/** Answers the replicas' requests about the sessions and statements of one event loop. */
 public final class ActivityService implements LinkHandler<ReplicaMessage, DispatcherMessage> {
   /** The identity of a dispatcher, and the clock of its timestamps. */
   public record Node(String id, int loopCount, Clock clock) {}
@@ -119,6 +119,12 @@ public final class ActivityService implements LinkHandler<ReplicaMessage, Dispat
     unansweredPings.replace(link, 0);
     if (message instanceof ReplicaMessage.ListSessions request) {
       startListing(link, request);
+    } else if (message instanceof ReplicaMessage.ListStatements request) {
+      updateClockOffset();
+      link.send(server.statementTable.createReply(request.requestId(), clockOffsetMicros));
+    } else if (message instanceof ReplicaMessage.ResetStatements request) {
+      server.statementTable.resetEntries(request, reactor.getNanoTime());
+      link.send(new DispatcherMessage.Found(request.requestId(), null));
     } else if (message instanceof ReplicaMessage.Backends reply) {
       addBackends(link, reply);
     } else if (message instanceof ReplicaMessage.FindSession request) {
@@ -209,13 +215,17 @@ public final class ActivityService implements LinkHandler<ReplicaMessage, Dispat
     }
   }
 
-  private List<SessionActivity> describeSessions(Map<Integer, SessionMonitor.Backend> backends) {
+  private void updateClockOffset() {
     long offsetMicros =
         ChronoUnit.MICROS.between(Instant.EPOCH, node.clock().instant())
             - reactor.getNanoTime() / 1000;
     if (Math.abs(offsetMicros - clockOffsetMicros) > MAX_CLOCK_ERROR_MICROS) {
       clockOffsetMicros = offsetMicros;
     }
+  }
+
+  private List<SessionActivity> describeSessions(Map<Integer, SessionMonitor.Backend> backends) {
+    updateClockOffset();
     int queryLimit =
         Math.max(SHORT_QUERY_CHARS, MAX_QUERY_CHARS / Math.max(1, server.sessions.size()));
     List<SessionActivity> sessions = new ArrayList<>();

@@ -40,6 +40,7 @@ final class ExtendedProtocol {
   private final PreparedStatements statements;
   private final StatementRunner runner;
   private final SessionMonitor monitor;
+  private final StatementRecorder recorder;
   private final PortalTable portals;
 
   /** The name of the latest Parse in the current batch, by the hash of its statement. */
@@ -54,7 +55,9 @@ final class ExtendedProtocol {
       PreparedStatements statements,
       PortalTable portals,
       StatementRunner runner,
-      SessionMonitor monitor) {
+      SessionMonitor monitor,
+      StatementRecorder recorder) {
+    this.recorder = recorder;
     this.monitor = monitor;
     this.cache = cache;
     this.pipeline = pipeline;
@@ -122,6 +125,7 @@ final class ExtendedProtocol {
     monitor.onQuery(statement.statement().text());
     prepared.recordBind();
     Portal portal = new Portal(statement, prepared.mayChangeContext());
+    portal.call = recorder.createCall(statement);
     if (portal.isCommand()) {
       bindCommand(portal, BindArguments.decode(arguments));
     }
@@ -198,6 +202,7 @@ final class ExtendedProtocol {
     }
     monitor.onExecute();
     runner.checkRunnable(portal.statement);
+    recorder.onExecute(portal.call);
     if (!portal.isCommand()) {
       contextChangeCount += portal.mayChangeContext ? 1 : 0;
       runner.runAtEngine(

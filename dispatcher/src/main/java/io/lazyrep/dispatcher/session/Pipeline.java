@@ -54,6 +54,9 @@ final class Pipeline implements ResultListener {
     /** The remaining messages up to the next Sync must be skipped. */
     void onError(byte[] errorResponse);
 
+    /** The client gets these whole backend messages. */
+    void onOutput(byte[] messages);
+
     void onTransactionEnd();
 
     /** The pipeline may no longer be busy. */
@@ -365,6 +368,7 @@ final class Pipeline implements ResultListener {
       heldCompletion = Arrays.copyOfRange(messages, length, messages.length);
     } else if (purpose != Purpose.RUN_HIDDEN) {
       undoLog.confirmAndCopy(messages, output.getBuffer());
+      owner.onOutput(messages);
       ReadAddresses addresses = transaction.getReadAddresses();
       if (addresses != null) {
         addresses.addOutput(messages);

@@ -35,6 +35,9 @@ final class PortalTable {
     /** Tests a column index. It is known for a command only. */
     IntPredicate isResultBinary = columnIndex -> false;
 
+    /** Null unless statements are recorded. */
+    @Nullable StatementCall call;
+
     /** Whether its command has been started. */
     boolean hasRun;
 

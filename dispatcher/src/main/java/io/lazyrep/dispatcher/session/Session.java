@@ -9,6 +9,7 @@ import io.lazyrep.core.memory.Reservation;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.execution.SyntaxCheck;
 import io.lazyrep.dispatcher.lock.LockMonitor;
+import io.lazyrep.dispatcher.statement.ParsedStatement;
 import io.lazyrep.dispatcher.statement.TrackedSetting;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.SessionContext;
@@ -53,6 +54,7 @@ final class Session implements Pipeline.Owner {
   private final ExtendedProtocol extendedProtocol;
   private final SessionRegistry.CancelKey cancelKey;
   private final SessionMonitor monitor;
+  private final StatementRecorder recorder;
   private final @Nullable ReplicationSession replication;
   private final Map<TrackedSetting, String> startupSettings;
 
@@ -110,15 +112,20 @@ final class Session implements Pipeline.Owner {
             cancelKey.processId(),
             connection.getGuard());
     context.setAddresses(connection.getAddresses());
+    context.setOwner(roleKey.equals(server.config.owner()));
     startupSettings = parameters.dispatcherSettings();
     pipeline = new Pipeline(cluster, context, output, this);
     monitor = new SessionMonitor(cluster.scheduler(), context, pipeline, connection);
+    recorder =
+        new StatementRecorder(
+            server, context, WireFormat.decodeUtf8(parameters.user()), monitor::decodeText);
     notifications = new NotificationQueue(cluster, server.notifications, context, connection);
     runner =
         new StatementRunner(
             cluster, context, pipeline, statements, portals, notifications, server.statusSource);
     extendedProtocol =
-        new ExtendedProtocol(server.statements, pipeline, statements, portals, runner, monitor);
+        new ExtendedProtocol(
+            server.statements, pipeline, statements, portals, runner, monitor, recorder);
     replication =
         parameters.isReplication()
             ? new ReplicationSession(server, connection, input, output, context, pipeline, runner)
@@ -259,6 +266,7 @@ final class Session implements Pipeline.Owner {
     server.sessions.remove(cancelKey.processId());
     server.registry.unregister(cancelKey);
     pipeline.close();
+    recorder.countSuspendedCalls();
     if (replication != null) {
       replication.release();
     }
@@ -276,6 +284,7 @@ final class Session implements Pipeline.Owner {
       return;
     }
     output.getBuffer().writeBytes(errorResponse);
+    recorder.onError(errorResponse);
     if (!pipeline.getTransaction().isFailed()) {
       portals.onFailure();
     }
@@ -291,7 +300,13 @@ final class Session implements Pipeline.Owner {
   }
 
   @Override
+  public void onOutput(byte[] messages) {
+    recorder.onOutput(messages, pipeline.getTransaction().meter.isCachedRead());
+  }
+
+  @Override
   public void onTransactionEnd() {
+    recorder.countSuspendedCalls();
     portals.onTransactionEnd();
     monitor.onTransactionEnd();
     notifications.onTransactionEnd();
@@ -313,7 +328,10 @@ final class Session implements Pipeline.Owner {
         if (remaining.hasNext()) {
           pipeline.setInScript(true);
         }
-        runner.runSimple(server.statements.parseSimple(text));
+        ParsedStatement statement = server.statements.parseSimple(text);
+        updateLogThreshold();
+        recorder.onExecute(recorder.createCall(statement));
+        runner.runSimple(statement);
       } catch (SqlErrorException exception) {
         pipeline.raise(exception.getError());
       }
@@ -360,6 +378,9 @@ final class Session implements Pipeline.Owner {
       return;
     }
     isIdle = false;
+    if (type != 'Q' && type != 'S') {
+      updateLogThreshold();
+    }
     switch (type) {
       case 'Q' -> handleQuery(body);
       case 'P' -> extendedProtocol.handleParse(body);
@@ -380,6 +401,12 @@ final class Session implements Pipeline.Owner {
                 "the FunctionCall message is not supported",
                 "Call the function in a SELECT statement."));
       }
+    }
+  }
+
+  private void updateLogThreshold() {
+    if (pipeline.isBatchEmpty()) {
+      recorder.updateThreshold();
     }
   }
 
@@ -453,6 +480,7 @@ final class Session implements Pipeline.Owner {
     pipeline.setInScript(false);
     isIdle = !transaction.isExplicit();
     monitor.onReadyForQuery(!isIdle);
+    recorder.onReadyForQuery();
     if (isIdle) {
       notifications.deliver(output);
     }

@@ -199,7 +199,7 @@ final class SessionMonitor {
   }
 
   /** Omits the incomplete character that a truncation can leave at the end of {@code bytes}. */
-  private String decodeText(String bytes) {
+  String decodeText(String bytes) {
     String text =
         new ClientEncoding(context.getParameters().get("client_encoding")).decodeText(bytes);
     return text.endsWith("\ufffd") ? text.substring(0, text.length() - 1) : text;

@@ -3,6 +3,7 @@ package io.lazyrep.dispatcher.session;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.admin.StatusView;
 import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.ListedExtensions;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.dispatcher.config.DispatcherSettings;
 import io.lazyrep.dispatcher.group.StatementGrouper;
@@ -34,6 +35,8 @@ public final class SqlServer {
   final LoginQueue logins;
   final NotificationHub notifications;
   final StatementCache statements = new StatementCache();
+  final StatementTable statementTable;
+  final boolean countsStatements;
   final int maxMessageBytes;
   final Duration authenticationTimeout;
 
@@ -67,6 +70,8 @@ public final class SqlServer {
     verifiers = new VerifierCache(cluster.replicas(), cluster.versions(), cluster.barriers());
     logins = new LoginQueue(cluster.scheduler());
     notifications = new NotificationHub(cluster.certifier());
+    statementTable = new StatementTable(cluster.getNanoTime());
+    countsStatements = ListedExtensions.listNames(config).contains("pg_stat_statements");
     maxMessageBytes = config.get(DispatcherSettings.MAX_MESSAGE_BYTES);
     authenticationTimeout = config.get(DispatcherSettings.AUTHENTICATION_TIMEOUT);
     maxUnauthenticated = config.get(DispatcherSettings.MAX_UNAUTHENTICATED_CONNECTIONS);

@@ -9,6 +9,8 @@ public enum TrackedSetting {
   REPLICA("lazyrep.replica"),
   /** The tables that an interactive transaction will touch. */
   TABLES("lazyrep.tables"),
+  /** The threshold of the slow-query log. */
+  LOG_MIN_DURATION("log_min_duration_statement"),
   LOCK_TIMEOUT("lock_timeout"),
   STATEMENT_TIMEOUT("statement_timeout"),
   TRANSACTION_TIMEOUT("transaction_timeout"),
@@ -20,6 +22,9 @@ public enum TrackedSetting {
 
   /** The read-only setting that names the replica of the latest statement. */
   public static final String LAST_REPLICA = PREFIX + "last_replica";
+
+  /** The default of {@link #LOG_MIN_DURATION}. */
+  public static final String LOG_DISABLED = "-1";
 
   private final String key;
 
@@ -49,6 +54,6 @@ public enum TrackedSetting {
   }
 
   public boolean isKnownToEngine() {
-    return !key.startsWith(PREFIX);
+    return this != LOG_MIN_DURATION && !key.startsWith(PREFIX);
   }
 }

@@ -77,6 +77,11 @@ public final class LockLimits {
     return timeoutNanos == 0 ? null : new WaitLimit(startNanos + timeoutNanos, error);
   }
 
+  /** Whether {@code value} is a duration that is not negative, in the syntax of a setting. */
+  public static boolean isDuration(String value) {
+    return DURATION.matcher(value.replace("_", "")).matches();
+  }
+
   /** Returns 0 if {@code value} is no duration. */
   public static long parseNanos(String value) {
     if (value.isEmpty()) {

@@ -64,6 +64,7 @@ public final class SessionContext implements SessionAnalyses.NameContext {
   private String lastReplicaId = "";
   private boolean usesObjectIds;
   private boolean prefersHome;
+  private boolean isOwner;
   private final PrivateCode privateCode = new PrivateCode();
   private final RetryLeases retryLeases = new RetryLeases();
   private @Nullable SocketAddresses addresses;
@@ -121,6 +122,11 @@ public final class SessionContext implements SessionAnalyses.NameContext {
 
   public void setAddresses(@Nullable SocketAddresses addresses) {
     this.addresses = addresses;
+  }
+
+  /** Takes whether the session has logged in as the database's owner. */
+  public void setOwner(boolean isOwner) {
+    this.isOwner = isOwner;
   }
 
   public UnreportedCommits getCommits() {
@@ -192,10 +198,15 @@ public final class SessionContext implements SessionAnalyses.NameContext {
     return transactionTimerStartNanos;
   }
 
-  /** Throws 22023 if {@code value} is invalid. The engine checks the settings that it knows. */
+  /**
+   * Throws 22023 or 42501 if {@code value} is invalid or forbidden. The engine checks the settings
+   * that it knows.
+   */
   public void checkSetting(TrackedSetting setting, String value) {
     if (setting == TrackedSetting.TABLES) {
       Freshness.parseTables(value);
+    } else if (setting == TrackedSetting.LOG_MIN_DURATION) {
+      checkLogThreshold(value);
     } else if (setting == TrackedSetting.REPLICA
         && !value.isEmpty()
         && cluster.replicas().find(value) == null) {
@@ -204,8 +215,22 @@ public final class SessionContext implements SessionAnalyses.NameContext {
     }
   }
 
+  private void checkLogThreshold(String value) {
+    String name = Identifiers.quote(TrackedSetting.LOG_MIN_DURATION.getKey());
+    if (!isOwner) {
+      throw new SqlErrorException("42501", "permission denied to set parameter " + name);
+    } else if (!value.equals(TrackedSetting.LOG_DISABLED) && !LockLimits.isDuration(value)) {
+      throw new SqlErrorException(
+          "22023", "invalid value for parameter " + name + ": " + Identifiers.quote(value));
+    }
+  }
+
   /** Returns the value that {@code RESET} restores. */
   public String getDefault(TrackedSetting setting) {
+    if (setting == TrackedSetting.LOG_MIN_DURATION && !startupSettings.containsKey(setting)) {
+      return Objects.requireNonNullElse(
+          state.findResetValue(SessionState.LOG_THRESHOLD_KEY), TrackedSetting.LOG_DISABLED);
+    }
     return setting.isKnownToEngine()
         ? Objects.requireNonNullElse(state.findResetValue(setting.getKey()), "")
         : startupSettings.getOrDefault(setting, "");

@@ -55,11 +55,14 @@ class LocalRolesTest {
 
   @Test
   void acceptsDdlOfAMemberOfAMonitoringRole() {
-    PAIR.first.executeAsSuperuser("GRANT pg_monitor TO lazyrep");
+    // Since PostgreSQL 16, the owner has a membership in pg_monitor, which a REVOKE would remove.
+    PAIR.commit("CREATE ROLE observers", "GRANT observers TO lazyrep");
+    PAIR.first.executeAsSuperuser("GRANT pg_monitor TO observers");
     try {
       assertThat(PAIR.getSqlState("CREATE TABLE sales (id int)")).isEqualTo("00000");
     } finally {
-      PAIR.first.executeAsSuperuser("REVOKE pg_monitor FROM lazyrep");
+      PAIR.first.executeAsSuperuser("REVOKE pg_monitor FROM observers");
+      PAIR.commit("DROP ROLE observers");
     }
   }
 

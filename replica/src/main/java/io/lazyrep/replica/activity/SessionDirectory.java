@@ -24,8 +24,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists and signals the sessions of the whole cluster, by asking every event loop of every
- * dispatcher. It belongs to the replica's event loop.
+ * Lists and signals the sessions of the whole cluster, and sums their statements, by asking every
+ * event loop of every dispatcher. It belongs to the replica's event loop.
  */
 public final class SessionDirectory implements LinkHandler<DispatcherMessage, ReplicaMessage> {
   static final Duration REPLY_TIMEOUT = Duration.ofSeconds(2);
@@ -37,12 +37,16 @@ public final class SessionDirectory implements LinkHandler<DispatcherMessage, Re
    * @param missingDispatcherIds the dispatchers whose sessions may be missing
    */
   public record Result(
-      List<SessionActivity> sessions, @Nullable String user, List<String> missingDispatcherIds) {}
+      List<SessionActivity> sessions,
+      StatementTotals statements,
+      @Nullable String user,
+      List<String> missingDispatcherIds) {}
 
   private final class Request {
     final long id = ++lastRequestId;
     final Set<Link<ReplicaMessage>> awaitedLinks = new LinkedHashSet<>();
     final List<SessionActivity> sessions = new ArrayList<>();
+    final StatementTotals statements = new StatementTotals();
 
     /** For each dispatcher that has replied, the count of its loops that have not. */
     final Map<String, Integer> missingLoopCounts = new HashMap<>();
@@ -61,7 +65,7 @@ public final class SessionDirectory implements LinkHandler<DispatcherMessage, Re
             dispatcherIds.get().stream()
                 .filter(name -> user == null && missingLoopCounts.getOrDefault(name, 1) > 0)
                 .toList();
-        callback.accept(new Result(sessions, user, missingIds));
+        callback.accept(new Result(sessions, statements, user, missingIds));
       }
     }
 
@@ -112,6 +116,17 @@ public final class SessionDirectory implements LinkHandler<DispatcherMessage, Re
     broadcast(id -> new ReplicaMessage.Signal(id, processId, user, terminates), callback);
   }
 
+  public void listStatements(Consumer<Result> callback) {
+    broadcast(ReplicaMessage.ListStatements::new, callback);
+  }
+
+  /** As {@link ReplicaMessage.ResetStatements}. The caller has checked the privileges. */
+  public void resetStatements(
+      @Nullable String user, long queryId, boolean resetsOnlyExtremes, Consumer<Result> callback) {
+    broadcast(
+        id -> new ReplicaMessage.ResetStatements(id, user, queryId, resetsOnlyExtremes), callback);
+  }
+
   @Override
   public void onMessage(Link<ReplicaMessage> link, DispatcherMessage message) {
     if (message instanceof DispatcherMessage.Ping ping) {
@@ -119,6 +134,12 @@ public final class SessionDirectory implements LinkHandler<DispatcherMessage, Re
       link.send(new ReplicaMessage.Pong());
     } else if (message instanceof DispatcherMessage.Sessions reply) {
       addReply(link, reply.requestId(), reply.sessions(), null);
+    } else if (message instanceof DispatcherMessage.Statements reply) {
+      Request request = requests.get(reply.requestId());
+      if (request != null) {
+        request.statements.addReply(reply);
+        addReply(link, reply.requestId(), List.of(), null);
+      }
     } else if (message instanceof DispatcherMessage.Found reply) {
       addReply(link, reply.requestId(), List.of(), reply.user());
     } else if (message instanceof DispatcherMessage.ListBackends request) {

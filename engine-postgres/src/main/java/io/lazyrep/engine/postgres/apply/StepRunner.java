@@ -80,7 +80,12 @@ final class StepRunner {
             previous.thenCompose(
                 done -> {
                   isPlannerStale = true;
-                  return connection.executeScript(statement.sql());
+                  // Members of pg_monitor can read the text of a statement, but not its parameters.
+                  return statement.sql().contains(" PASSWORD ")
+                      ? connection.query(
+                          "SELECT lazyrep_internal.run_private_statement($1::text)",
+                          statement.sql())
+                      : connection.executeScript(statement.sql());
                 });
       } else {
         while (index < steps.size() && isRowStep(steps.get(index))) {

@@ -1,9 +1,10 @@
 package io.lazyrep.engine.postgres.calls;
 
+import io.lazyrep.core.activity.JsonText;
 import io.lazyrep.core.activity.SessionActivity;
+import io.lazyrep.core.activity.StatementStatistics;
 import io.lazyrep.core.certification.message.LockName;
 import io.lazyrep.replica.activity.SessionDirectory;
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
@@ -23,6 +24,41 @@ final class ActivityJson {
                 .collect(Collectors.joining(",", "[", "]")));
   }
 
+  static String formatStatements(SessionDirectory.Result result, boolean includesRows) {
+    StringJoiner object = new StringJoiner(",", "{", "}");
+    addField(object, "missing", quoteUnlessEmpty(String.join(", ", result.missingDispatcherIds())));
+    addField(object, "dealloc", result.statements().getEvictionCount());
+    addField(object, "stats_reset", result.statements().getResetMicros());
+    if (includesRows) {
+      addField(
+          object,
+          "statements",
+          result.statements().getStatements().stream()
+              .map(ActivityJson::formatStatement)
+              .collect(Collectors.joining(",", "[", "]")));
+    }
+    return object.toString();
+  }
+
+  private static String formatStatement(StatementStatistics statement) {
+    StatementStatistics.Durations durations = statement.durations();
+    StringJoiner object = new StringJoiner(",", "{", "}");
+    addField(object, "login", JsonText.quoteString(statement.key().user()));
+    addField(object, "queryid", statement.key().queryId());
+    addField(object, "query", JsonText.quoteString(statement.query()));
+    addField(object, "calls", durations.callCount());
+    addField(object, "cached_calls", statement.cachedCallCount());
+    addField(object, "rows", statement.rowCount());
+    addField(object, "total_exec_time", durations.totalNanos() / 1e6);
+    addField(object, "min_exec_time", Math.min(durations.minNanos(), durations.maxNanos()) / 1e6);
+    addField(object, "max_exec_time", durations.maxNanos() / 1e6);
+    addField(object, "mean_exec_time", durations.getMeanNanos() / 1e6);
+    addField(object, "stddev_exec_time", durations.getDeviationNanos() / 1e6);
+    addField(object, "stats_since", statement.startMicros());
+    addField(object, "minmax_stats_since", statement.extremesStartMicros());
+    return object.toString();
+  }
+
   /** The values of {@code ids} are integers or sets of them. */
   static String formatIds(Map<Integer, ?> ids) {
     StringJoiner object = new StringJoiner(",", "{", "}");
@@ -33,23 +69,23 @@ final class ActivityJson {
   private static String formatSession(SessionActivity session) {
     StringJoiner object = new StringJoiner(",", "{", "}");
     addField(object, "pid", session.processId());
-    addField(object, "login", quote(session.user()));
-    addField(object, "application_name", quote(session.applicationName()));
+    addField(object, "login", JsonText.quoteString(session.user()));
+    addField(object, "application_name", JsonText.quoteString(session.applicationName()));
     addField(object, "client_addr", quoteUnlessEmpty(session.client().address()));
     addField(object, "client_port", session.client().port());
     addField(object, "tls_version", quoteUnlessEmpty(session.client().tlsVersion()));
     addField(object, "tls_cipher", quoteUnlessEmpty(session.client().tlsCipher()));
-    addField(object, "dispatcher", quote(session.dispatcherId()));
+    addField(object, "dispatcher", JsonText.quoteString(session.dispatcherId()));
     addField(object, "replica", quoteUnlessEmpty(session.replicaId()));
     addField(object, "backend_start", session.times().sessionStart());
     addField(object, "xact_start", session.times().transactionStart());
     addField(object, "query_start", session.times().queryStart());
     addField(object, "state_change", session.times().stateChange());
-    addField(object, "state", quote(session.state()));
-    addField(object, "query", quote(session.query()));
+    addField(object, "state", JsonText.quoteString(session.state()));
+    addField(object, "query", JsonText.quoteString(session.query()));
     if (session.currentWait() != null) {
-      addField(object, "wait_event_type", quote(session.currentWait().type()));
-      addField(object, "wait_event", quote(session.currentWait().event()));
+      addField(object, "wait_event_type", JsonText.quoteString(session.currentWait().type()));
+      addField(object, "wait_event", JsonText.quoteString(session.currentWait().event()));
     }
     StringJoiner locks = new StringJoiner(",", "[", "]");
     for (SessionActivity.Lock lock : session.locks()) {
@@ -71,19 +107,6 @@ final class ActivityJson {
   }
 
   private static String quoteUnlessEmpty(@Nullable String text) {
-    return text == null || text.isEmpty() ? "null" : quote(text);
-  }
-
-  private static String quote(String text) {
-    StringBuilder json = new StringBuilder("\"");
-    for (int index = 0; index < text.length(); index++) {
-      char character = text.charAt(index);
-      if (character < ' ' || character > '~' || character == '"' || character == '\\') {
-        json.append("\\u").append(HexFormat.of().toHexDigits(character));
-      } else {
-        json.append(character);
-      }
-    }
-    return json.append('"').toString();
+    return text == null || text.isEmpty() ? "null" : JsonText.quoteString(text);
   }
 }

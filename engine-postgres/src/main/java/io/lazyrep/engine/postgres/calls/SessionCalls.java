@@ -17,7 +17,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
-/** Answers the calls with which one transaction lists and signals sessions. See activity.sql. */
+/**
+ * Answers the calls with which one transaction lists and signals sessions, or reads the statistics
+ * of their statements. See activity.sql and statement-statistics.sql.
+ */
 final class SessionCalls {
   private final SessionDirectory directory;
   private final BackendSessions backends;
@@ -47,6 +50,12 @@ final class SessionCalls {
           directory.findSession(
               Integer.parseInt(fields[2]),
               result -> reply.accept(ActivityJson.formatResult(result)));
+      case "statements", "statements_info" ->
+          directory.listStatements(
+              result ->
+                  reply.accept(
+                      ActivityJson.formatStatements(result, fields[1].equals("statements"))));
+      case "statements_reset" -> resetStatements(fields, reply);
       case "signal" -> signalSession(fields, reply);
       default -> throw new IllegalStateException("unknown session call " + fields[1]);
     }
@@ -100,6 +109,22 @@ final class SessionCalls {
     return blockersByWaiter;
   }
 
+  private static String decodeUser(String hexadecimal) {
+    return new String(HexFormat.of().parseHex(hexadecimal), StandardCharsets.UTF_8);
+  }
+
+  /** The claim keeps a duplicate attempt from discarding later statistics. */
+  private void resetStatements(String[] fields, Consumer<String> reply) {
+    listener.onLockCall(
+        new LockCall.Claim(true),
+        isClaimed ->
+            directory.resetStatements(
+                fields.length > 4 ? decodeUser(fields[4]) : null,
+                Long.parseLong(fields[2]),
+                TransactionCalls.isTrue(fields[3]),
+                result -> reply.accept(ActivityJson.formatResult(result))));
+  }
+
   /** The claim keeps a duplicate attempt or a retry from sending the signal again. */
   private void signalSession(String[] fields, Consumer<String> reply) {
     listener.onLockCall(
@@ -107,7 +132,7 @@ final class SessionCalls {
         isClaimed ->
             directory.signalSession(
                 Integer.parseInt(fields[2]),
-                new String(HexFormat.of().parseHex(fields[3]), StandardCharsets.UTF_8),
+                decodeUser(fields[3]),
                 TransactionCalls.isTrue(fields[4]),
                 result -> reply.accept(ActivityJson.formatResult(result))));
   }

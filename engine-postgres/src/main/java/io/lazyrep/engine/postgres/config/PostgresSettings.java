@@ -1,10 +1,10 @@
 package io.lazyrep.engine.postgres.config;
 
 import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.ListedExtensions;
 import io.lazyrep.core.config.Setting;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The settings of the PostgreSQL engine. */
 public final class PostgresSettings {
@@ -17,13 +17,6 @@ public final class PostgresSettings {
           "",
           "The directory of the postgres and initdb programs. Empty selects the one on PATH, or"
               + " else the newest installed version.");
-
-  public static final Setting<String> EXTENSIONS =
-      new Setting<>(
-          "postgres.extensions",
-          "",
-          PostgresSettings::parseExtensions,
-          "The untrusted extensions that the database's owner may create, separated by commas.");
 
   public static final Setting<Integer> SHARED_BUFFERS_MB =
       Setting.ofInt(
@@ -178,7 +171,7 @@ public final class PostgresSettings {
           CTYPE,
           ACCEPT_COLLATION_VERSIONS,
           BIN_DIRECTORY,
-          EXTENSIONS,
+          ListedExtensions.SETTING,
           SHARED_BUFFERS_MB,
           MAX_WAL_SIZE_MB,
           MAX_BACKUP_WAL_MB,
@@ -206,21 +199,6 @@ public final class PostgresSettings {
     return configured > 0
         ? configured
         : coreCount <= 4 ? 1 : Math.min(LANE_LIMIT, coreCount * 3 / 4);
-  }
-
-  public static List<String> listExtensions(ClusterConfig cluster) {
-    return Stream.of(cluster.get(EXTENSIONS).split("[\\s,]+", -1))
-        .filter(name -> !name.isEmpty())
-        .distinct()
-        .toList();
-  }
-
-  private static String parseExtensions(String text) {
-    if (!text.matches("[a-z0-9_\\s,-]*")) {
-      throw new IllegalArgumentException(
-          "expected lower-case names of extensions, separated by commas, got \"" + text + "\"");
-    }
-    return text;
   }
 
   private static int parseLaneCount(String text) {

@@ -28,9 +28,12 @@ public record PrivilegedClause(Token object, int start, int end, String callTemp
   private static final Set<String> SPECIAL_ROLES =
       Set.of("current_role", "current_user", "session_user");
 
-  /** Spaces replace the clauses of the DDL {@code text}, so that error positions stay right. */
+  /**
+   * Spaces replace the clauses of the DDL {@code text}, so that error positions stay right. It also
+   * applies {@link StoredLogThreshold}.
+   */
   public static String removeClauses(String text) {
-    String remaining = text;
+    String remaining = StoredLogThreshold.renameParameter(text);
     for (PrivilegedClause clause : findClauses(text)) {
       remaining =
           remaining.substring(0, clause.start)

@@ -1,7 +1,7 @@
 package io.lazyrep.engine.postgres.extension;
 
 import io.lazyrep.core.config.ClusterConfig;
-import io.lazyrep.engine.postgres.config.PostgresSettings;
+import io.lazyrep.core.config.ListedExtensions;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.schema.SessionSettings;
 import io.lazyrep.replica.engine.EngineUnavailableException;
@@ -20,7 +20,7 @@ public final class ExtensionCheck {
             connection
                 .query(
                     "SELECT lazyrep_internal.configure_extensions(string_to_array($1::text, ','))",
-                    String.join(",", PostgresSettings.listExtensions(cluster)))
+                    String.join(",", ListedExtensions.listNames(cluster)))
                 .thenAccept(
                     problems -> {
                       if (!problems.rows().isEmpty()) {

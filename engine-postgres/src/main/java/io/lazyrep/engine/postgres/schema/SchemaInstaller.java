@@ -75,6 +75,8 @@ public final class SchemaInstaller {
           "held-cursors.sql",
           "in-place.sql",
           "extensions.sql",
+          "statement-statistics.sql",
+          "monitoring.sql",
           "slots.sql",
           "publications.sql",
           "function-guards.sql",

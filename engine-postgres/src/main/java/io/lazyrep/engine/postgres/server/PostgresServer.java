@@ -1,9 +1,9 @@
 package io.lazyrep.engine.postgres.server;
 
 import io.lazyrep.core.config.ClusterConfig;
+import io.lazyrep.core.config.ListedExtensions;
 import io.lazyrep.core.storage.RecordFiles;
 import io.lazyrep.engine.postgres.config.PostgresInstallation;
-import io.lazyrep.engine.postgres.config.PostgresSettings;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.extension.ExtensionControlFiles;
 import java.io.BufferedReader;
@@ -96,7 +96,7 @@ public final class PostgresServer implements DatabaseServer {
     Map<String, String> parameters = ServerConfiguration.createParameters(cluster);
     parameters.putAll(
         ExtensionControlFiles.writeCopies(
-            installation, PostgresSettings.listExtensions(cluster), socketDirectory));
+            installation, ListedExtensions.listNames(cluster), socketDirectory));
     account.grantOwnership(socketDirectory);
     parameters.put("unix_socket_directories", socketDirectory.toString());
     // Full-page images are half of the WAL, so this also makes checkpoints rarer.

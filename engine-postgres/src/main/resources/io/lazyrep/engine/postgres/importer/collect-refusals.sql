@@ -35,7 +35,7 @@ SELECT lazyrep_internal.refuse(
 FROM pg_cast WHERE oid >= 16384 AND castsource < 16384 AND casttarget < 16384
   AND (castcontext = 'i' OR castmethod = 'f');
 
--- roles.sql makes the predefined roles superusers before PostgreSQL 16. pg_shdepend omits their objects.
+-- monitoring.sql makes most predefined roles superusers before PostgreSQL 16. pg_shdepend omits their objects.
 SELECT format($$
   SELECT lazyrep_internal.refuse(
     format('%%s belongs to %%I, which is a superuser in the cluster', pg_describe_object(o.tableoid, o.oid, 0), rolname),

@@ -6,7 +6,8 @@ FROM pg_roles, LATERAL (VALUES (rolsuper, 'SUPERUSER'),
 WHERE is_set AND rolname !~ '^pg_' AND rolname <> @AGENT@
 UNION ALL
 SELECT format('role %s loses its membership in %s', member::regrole, roleid::regrole)
-FROM pg_auth_members WHERE pg_get_userbyid(roleid) ~ '^pg_' AND pg_get_userbyid(member) !~ '^pg_'
+FROM pg_auth_members membership WHERE pg_get_userbyid(roleid) ~ '^pg_' AND pg_get_userbyid(member) !~ '^pg_'
+  AND NOT (pg_get_userbyid(member) = @OWNER@ AND to_jsonb(membership) @> '{"inherit_option": false, "set_option": false}')
 UNION ALL
 SELECT format('role %s no longer owns the database and the objects of pg_database_owner', datdba::regrole)
 FROM pg_database WHERE datname = current_database() AND pg_get_userbyid(datdba) <> @OWNER@

@@ -60,7 +60,8 @@ BEGIN
   END IF;
   reply := lazyrep_internal.call_agent('session ' || request);
   IF reply ->> 'missing' IS NOT NULL THEN
-    RAISE WARNING 'the sessions of % are unknown, because no reply has arrived', reply ->> 'missing';
+    RAISE WARNING 'the % of % are unknown, because no reply has arrived',
+      CASE WHEN starts_with(request, 'statements') THEN 'statements' ELSE 'sessions' END, reply ->> 'missing';
   END IF;
   RETURN reply;
 END $$;

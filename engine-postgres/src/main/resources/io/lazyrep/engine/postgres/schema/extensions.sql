@@ -63,6 +63,9 @@ BEGIN
         RETURN;
     ELSIF NOT pg_has_role(role_name, 'pg_database_owner', 'USAGE') THEN
         RAISE insufficient_privilege USING MESSAGE = 'only the owner of the database can create or update a listed extension';
+    ELSIF extension_name = 'pg_stat_statements' THEN
+        -- Its script names only its own objects and built-in types, and evaluates no expression.
+        RETURN;
     END IF;
     -- Each schema change writes this row. So the snapshot has every routine, and the applier adds none during the script.
     PERFORM FROM lazyrep_internal.applied_shared_objects FOR SHARE;

@@ -113,7 +113,8 @@ SELECT rolname, rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin,
 FROM pg_authid LEFT JOIN pg_db_role_setting ON oid = setrole AND setdatabase = 0;
 
 -- One row for each object, with the statements that establish and remove it. An object without
--- apply_sql must not change. The last three columns are from the object's own catalog row, if it has one.
+-- apply_sql must not change, nor must one of a predefined role, whose statements are empty. The last three
+-- columns are from the object's own catalog row, if it has one.
 CREATE OR REPLACE VIEW lazyrep_internal.shared_objects
     (rank, identity, role_name, apply_sql, drop_sql, row_xmin, catalog_id, row_id) AS
 WITH this_database AS (SELECT * FROM pg_database WHERE datname = current_database())
@@ -168,7 +169,13 @@ FROM this_database
 UNION ALL
 SELECT 7, oid::text, NULL, call_prefix || 'true)', call_prefix || 'false)', NULL, NULL, NULL
 FROM pg_authid JOIN lazyrep_internal.replication_roles ON role_id = oid,
-    format('SELECT lazyrep_internal.store_replication(%L, ', oid::regrole) call_prefix;
+    format('SELECT lazyrep_internal.store_replication(%L, ', oid::regrole) call_prefix
+UNION ALL
+SELECT 8, concat_ws(' ', admin_option, roleid, member), NULL, '', '', xmin, tableoid, ctid
+FROM pg_auth_members WHERE member < 16384
+UNION ALL
+SELECT 9, concat_ws(' ', description, classoid, objoid), NULL, '', '', xmin, tableoid, ctid
+FROM pg_shdescription WHERE classoid = 'pg_authid'::regclass AND objoid < 16384;
 
 -- The state at the applied version. The applier maintains it.
 CREATE TABLE IF NOT EXISTS lazyrep_internal.applied_shared_objects (objects jsonb NOT NULL);
@@ -308,6 +315,7 @@ BEGIN
     WHERE setting_name = 'local_preload_libraries'
         OR (setrole = 0 AND setting_name IN ('transaction_timeout', 'default_table_access_method'));
     PERFORM lazyrep_internal.check_stored_defaults(old_state);
+    PERFORM lazyrep_internal.check_log_thresholds();
     PERFORM lazyrep_internal.check_replication_roles(old_state);
     PERFORM lazyrep_internal.record_table_names();
     interim_prefix := gen_random_uuid();
@@ -350,6 +358,9 @@ BEGIN
             PERFORM lazyrep_internal.refuse(
                 'only the settings, privileges and comment of this database can be changed',
                 'The cluster configuration determines its name and owner.');
+        ELSIF statement = '' THEN
+            PERFORM lazyrep_internal.refuse(
+                'the memberships and the comment of a predefined role cannot be changed', 'Create a role of your own.');
         END IF;
         statements := statements || statement;
     END LOOP;
@@ -369,9 +380,3 @@ BEGIN
     INSERT INTO lazyrep_internal.events (kind, first_value)
     VALUES ('R', convert_to(new_state::text, 'UTF8'));
 END $$;
-
--- Before PostgreSQL 16, CREATEROLE can grant any role that is not a superuser, such as
--- pg_execute_server_program. These roles have no members and cannot log in.
-UPDATE pg_authid SET rolsuper = true
-WHERE current_setting('server_version_num')::integer < 160000
-    AND rolname ~ '^pg_' AND rolname <> 'pg_database_owner' AND NOT rolsuper;
