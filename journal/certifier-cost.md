@@ -58,8 +58,16 @@ A lone commit is mostly its fsync. In a test program on a busy machine, a write 
 
 That would save 0.3 µs per transaction, and needs aligned rewrites of the last block.
 
-## One fix
+## A cache of large entries: removed
 
 JRaft reads the previous entry from the log for its term, at each append to each follower. Entries above 64 KB were not cached, so
-from about 25,000 commits per second each was read and verified again. The latest eight are now cached whatever their size. The gain was
-not measured alone; those reads were 3.5% of the leader's allocation at 16,000 per second.
+from about 25,000 commits per second each was read and verified again. 75c2de81 cached the latest eight whatever their size, because
+those reads were 3.5% of the leader's allocation at 16,000 per second.
+
+Measured alone, it gained nothing. Four clients replaced values of 128 KB, so that every entry was large. A runtime switch alternated
+in one cluster on ten cores, for 160 commits at a time.
+
+| large entries | latency, ms | certifiers' CPU per commit, ms |
+|---|---|---|
+| Cached | 25.2; 25.7; 26.4; 25.7; 22.3 | 7.9; 10.1; 8.3; 11.5; 7.4 |
+| Read again from the page cache | 27.7; 27.0; 26.6; 23.9; 21.9 | 11.1; 8.5; 9.3; 8.1; 7.4 |

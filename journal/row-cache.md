@@ -81,6 +81,34 @@ read that misses costs the dispatcher about 2 µs more. The totals do not differ
 | off | 50.7, 54.7, 57.0 | 269, 336, 501 | 17,511; 23,274; 26,265 |
 | on | 54.4, 56.7, 60.3 | 274, 338, 500 | 17,600; 23,550; 26,322 |
 
+## Adjacent scopes
+
+Each dispatcher had to miss each of 200,000 fans, and then load it. So for minutes a first read cost two queries. With 12 dispatchers on
+separate machines, loads were 15 to 20% of the replicas' statements.
+
+| question | chosen | rejected, on paper |
+|---|---|---|
+| When to load a block of 32 keys | At the second key that misses in it | At the first. Random ids would fill the cache with 31 empty entries for each real one. |
+| | | When the block has rows. Most fans have no order at first, and their empty results are worth caching too. |
+| The condition | `= ANY` of the keys that have no entry | A range. Its generic plan can scan the table, and a hash index cannot serve it. |
+| A block above 512 rows | The statement loads single scopes from then on. | Halving the block, which reads hundreds of rows for a miss while replicas are cold |
+
+The invariant is unchanged. Each scope is registered before the query is sent, and the snapshot must have the last change of **every** one of them.
+`AdjacentScopesTest` gets a stale row from a lagging replica when an injected fault uses only the missed scope's version.
+
+Two dispatchers ran [side by side](dispatcher-cost.md#method) at scale 50, from 32 to 44 s after their start:
+
+| loads | hits, of all transactions | loads, of all transactions | dispatcher, µs | per second |
+|---|---|---|---|---|
+| Single scopes | 66.4; 68.2; 69.1% | 8.6; 6.6; 5.8% | 120.5; 106.6; 100.5 | 7,854; 9,706; 11,058 |
+| **Blocks** | 73.4; 74.4; 74.8% | 1.5; 0.4; 0.2% | 112.2; 103.2; 99.0 | 8,178; 9,866; 11,196 |
+
+So the replicas get 11 to 14 fewer statements for each 100 transactions. Both dispatchers shared them, so these runs do not show their saving.
+
+The first 20 s gain little. At scale 200, after emptying the caches, blocks had 49, 47 and 48% hits against 47, 47 and 48%, and 10 to 11% loads against 14%. All
+nodes used 604, 630 and 683 µs against 629, 618 and 585. In the window of 683, the backends' cost had a spike that I did not explain; such spikes also
+came with the row cache off. The *accounts* workload was not repeated.
+
 ## Wrong guesses
 
 - I expected far more than 11% from 43 points of hits. A read in a group costs a replica only about 70 µs, and the dispatcher's cost is
@@ -92,13 +120,12 @@ read that misses costs the dispatcher about 2 µs more. The totals do not differ
 
 ## Scope versions
 
-Each event loop had 2^18 untagged slots, and the target rate overwrites each every 3 s. The loops now share one table with tags, which
-is exact for about 400,000 scopes, and which the barriers' thread updates once. I did not measure that change alone. The certifiers'
+Each event loop had 2^18 untagged slots, and the target rate overwrites each every 3 s. The loops now share one table of 2^19 slots,
+which the barriers' thread updates once. Tags in it [gained nothing](dispatcher-cost.md#fast-paths-that-act-on-other-nodes), and were removed. The certifiers'
 ring grew from 8,192 to 65,536 scopes, because a gap empties the row cache, and the old ring covered only 90 ms at that rate.
 
 ## Not built
 
 - The reads of an interactive transaction, such as `order_receipt`. Each order is read about once, so they would hit only if an
   insertion created the entries. They are now about 18% of the statements that reach a replica.
-- A load of several adjacent keys at once, which would fill a large, evenly read table within seconds.
 - Aggregates, `IN` lists, enum columns, and `timestamptz` as text outside UTC.

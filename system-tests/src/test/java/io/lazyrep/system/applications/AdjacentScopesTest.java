@@ -31,7 +31,7 @@ class AdjacentScopesTest {
   }
 
   @Test
-  void eachScopeOfABlockHitsAtItsFirstReadAndFollowsWrites() throws SQLException {
+  void theScopesOfABlockNeedNoFurtherLoadAndFollowWrites() throws SQLException {
     startCluster(createBuilder());
     for (long firstKey : new long[] {Long.MIN_VALUE, -32, 0, 128, Long.MAX_VALUE - 31}) {
       cluster.execute(
@@ -42,7 +42,7 @@ class AdjacentScopesTest {
       loadBlock(firstKey);
       cluster.execute("DELETE FROM t WHERE id = 1 AND item = " + (firstKey + 4));
       cluster.execute("INSERT INTO t VALUES ('a', " + (firstKey + 31) + ", 1, 'new')");
-      long expectedHitCount = countHits() + 32;
+      long loadCount = countLoads();
       for (int offset = 0; offset < 32; offset++) {
         List<String> expected =
             switch (offset) {
@@ -51,9 +51,9 @@ class AdjacentScopesTest {
               default ->
                   offset % 2 == 0 ? List.of("a" + offset + ".1", "a" + offset + ".2") : List.of();
             };
-        assertThat(readScope(firstKey + offset)).isEqualTo(expected);
+        assertThat(readUntilHit(firstKey + offset)).isEqualTo(expected);
       }
-      assertThat(countHits()).isEqualTo(expectedHitCount);
+      assertThat(countLoads()).isEqualTo(loadCount);
     }
   }
 

@@ -24,10 +24,7 @@ final class SegmentedLog implements Closeable {
   /** Raft reads the latest entries again, for their terms and for followers that lag slightly. */
   private static final int CACHE_ENTRY_COUNT = 256;
 
-  /** Only this many of the latest entries are cached if they exceed {@link #LARGE_ENTRY_BYTES}. */
-  static final int LARGE_CACHE_ENTRY_COUNT = 8;
-
-  static final int LARGE_ENTRY_BYTES = 64 * 1024;
+  private static final int MAX_CACHED_ENTRY_BYTES = 64 * 1024;
 
   private final Path directory;
   private final int segmentBytes;
@@ -70,7 +67,7 @@ final class SegmentedLog implements Closeable {
       if (index < firstIndex || index > lastIndex) {
         return null;
       }
-      StoredEntry cached = cache[toCacheSlot(index)];
+      StoredEntry cached = cache[(int) (index % CACHE_ENTRY_COUNT)];
       return cached != null && cached.id().index() == index
           ? cached
           : segments.floorEntry(index).getValue().readEntry(index);
@@ -122,22 +119,12 @@ final class SegmentedLog implements Closeable {
     segment.append(entries);
     runExclusively(
         () -> {
-          entries.forEach(this::cacheEntry);
+          for (StoredEntry entry : entries) {
+            cache[(int) (entry.id().index() % CACHE_ENTRY_COUNT)] =
+                entry.data().length <= MAX_CACHED_ENTRY_BYTES ? entry : null;
+          }
           lastIndex = segment.getLastIndex();
         });
-  }
-
-  private void cacheEntry(StoredEntry entry) {
-    cache[toCacheSlot(entry.id().index())] = entry;
-    int expiredSlot = toCacheSlot(entry.id().index() - LARGE_CACHE_ENTRY_COUNT);
-    StoredEntry expired = cache[expiredSlot];
-    if (expired != null && expired.data().length > LARGE_ENTRY_BYTES) {
-      cache[expiredSlot] = null;
-    }
-  }
-
-  private static int toCacheSlot(long index) {
-    return Math.floorMod(index, CACHE_ENTRY_COUNT);
   }
 
   /** Removes the entries before {@code newFirstIndex}, which must not exceed the last index. */

@@ -125,21 +125,6 @@ public class SegmentedLogTest {
     }
   }
 
-  /** Raft reads the term of the previous entry for each append. */
-  @Test
-  void cachesOnlyTheLatestLargeEntries() throws IOException {
-    try (SegmentedLog log = openLog()) {
-      for (int index = 1; index <= SegmentedLog.LARGE_CACHE_ENTRY_COUNT + 1; index++) {
-        log.append(List.of(createEntry(1, index, SegmentedLog.LARGE_ENTRY_BYTES + 1)));
-      }
-      for (Path segment : listSegments()) {
-        FaultyDisk.flipBit(segment, LogSegment.HEADER_BYTES);
-      }
-      assertThat(log.readEntry(2).id().index()).isEqualTo(2);
-      assertThatThrownBy(() -> log.readEntry(1)).isInstanceOf(CorruptStorageException.class);
-    }
-  }
-
   private SegmentedLog openLog() throws IOException {
     return new SegmentedLog(directory, SEGMENT_BYTES, disk);
   }
