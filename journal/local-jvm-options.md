@@ -91,4 +91,6 @@ which at the full rate would be over 3% of the time, and so part of the p99. Wit
 instead of 8.9 and 5.0. In 115 s, a lazy replica's agent paused for 1,928 ms with 48 MB, 1,088 ms with 128 MB, and 407 ms with 256 MB and a larger old generation.
 Small clusters keep 48 MB, because the default one must fit in 3 GB. The effect on the full-size job's p99 was not measured alone.
 
+With huge pages, the JVMs of the default cluster had 1,496 MB (PSS) after a short run, against 1,432 MB without, in one run each.
+
 Wrong guess: two earlier comparisons had found nothing for huge pages. Their noise was larger than a tenth of one role's cost.
