@@ -1,6 +1,5 @@
 package io.lazyrep.dispatcher.replay;
 
-import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Outcome;
@@ -38,11 +37,6 @@ public final class HedgedExecution implements Attempt.Listener {
 
   /** A replica is slow if a ping takes this many times the age at which attempts are resent. */
   private static final int SLOW_ROUND_TRIP_FACTOR = 2;
-
-  /** Only short and small statements warm another replica. */
-  private static final long MAX_MIRROR_NANOS = 10_000_000;
-
-  private static final int MAX_MIRROR_BYTES = 8192;
 
   private static final long NANOS_PER_BYTE = 50;
   private static final int MAX_DELAY_DOUBLINGS = 8;
@@ -372,28 +366,6 @@ public final class HedgedExecution implements Attempt.Listener {
         finish,
         transaction.getPlacement().prepareRun(replica, transaction.hasStarted()),
         this);
-    if (cluster.replicas().getWarmer().needsMirror(replica) && canMirror(start)) {
-      cluster.replicas().getWarmer().sendMirror(start, batch.getOperations(), finish);
-    }
-  }
-
-  /** Whether one more execution, on any replica, is cheap and has no effect. */
-  private boolean canMirror(TransactionStart start) {
-    ParsedStatement statement = batch.findOnlyExecution();
-    Analysis analysis = statement == null ? null : session.getAnalyses().findAnalysis(statement);
-    return analysis != null
-        && analysis.isDiscardable()
-        && !transaction.contention.isContended()
-        && home == null
-        && resendCount == 0
-        && start.mode() == TransactionStart.Mode.NORMAL
-        && !start.isReadCommitted()
-        && !start.isPinned()
-        && !batch.locksRows()
-        && session.getSetting(TrackedSetting.REPLICA).isEmpty()
-        && batch.getByteCount() <= MAX_MIRROR_BYTES
-        && getUsualNanos() > 0
-        && getUsualNanos() <= MAX_MIRROR_NANOS;
   }
 
   private void declareWinner(Attempt winner) {

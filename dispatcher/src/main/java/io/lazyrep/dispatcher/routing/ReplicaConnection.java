@@ -57,7 +57,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   /** The expected wait on a replica that cannot reach the certifiers. */
   private static final long PARTITION_WAIT_NANOS = 5_000_000_000L;
 
-  /** The expected wait on a replica that is slow, or that has returned and is still cold. */
+  /** The expected wait on a replica that is slow. */
   private static final long AVOIDED_WAIT_NANOS = 15_000_000;
 
   private static final long MAX_HEALTHY_OVERDUE_NANOS = 50_000_000;
@@ -82,9 +82,6 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private boolean isDeferred;
   private long expectedSilenceNanos = EXPECTED_SILENCE_NANOS;
   private boolean isReserved;
-  private boolean isWarming;
-  private long servedAttemptCount;
-  private long warmSinceNanos;
   private boolean hasOpenImage;
   private boolean hasLeaderContact;
   private long oldestSnapshotVersion = Long.MAX_VALUE;
@@ -209,30 +206,12 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
 
   /** Whether it can be one of the {@link ActiveSet}. */
   boolean isUsable(long nowNanos) {
-    return isHealthy(nowNanos)
-        && !isReserved
-        && !isFull
-        && !isWarming
-        && !slowDetector.isLastinglySlow(nowNanos);
+    return isHealthy(nowNanos) && !isReserved && !isFull && !slowDetector.isLastinglySlow(nowNanos);
   }
 
   /** Has routing avoid it for as long as its round trips exceed {@code limitNanos}. */
   public void probeRoundTrips(long limitNanos) {
     slowDetector.startProbing(limitNanos);
-  }
-
-  boolean isWarm() {
-    return servedAttemptCount >= ReplicaWarmer.WARM_ATTEMPT_COUNT;
-  }
-
-  /** Whether this warm replica was warm already when {@code other} began to serve. */
-  boolean wasWarmBefore(ReplicaConnection other) {
-    return other.servingSinceNanos - warmSinceNanos > 0;
-  }
-
-  /** Routing avoids it while {@code warming}. See {@link ReplicaWarmer}. */
-  void setWarming(boolean warming) {
-    isWarming = warming;
   }
 
   /** Returns the mean queue length in the heartbeats since the last call. */
@@ -307,9 +286,6 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   /** The replica must be serving. {@code guard} runs each call of the attempt's listener. */
   public Attempt createAttempt(Executor guard) {
     setDeferred(false, scheduler.getNanoTime());
-    if (++servedAttemptCount == ReplicaWarmer.WARM_ATTEMPT_COUNT) {
-      warmSinceNanos = scheduler.getNanoTime();
-    }
     Attempt attempt = new Attempt(this, nextId, guard);
     attempts.put(nextId++, attempt);
     return attempt;
@@ -334,7 +310,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
         (inFlightCount + foreignQueueLength / 2) * SERVICE_NANOS
             + penaltyNanos
             + (isFull ? FULL_WAIT_NANOS : 0)
-            + (isWarming || slowDetector.isSlow(nowNanos) ? AVOIDED_WAIT_NANOS : 0)
+            + (slowDetector.isSlow(nowNanos) ? AVOIDED_WAIT_NANOS : 0)
             + (hasLeaderContact ? 0 : PARTITION_WAIT_NANOS)
             + getOverdueNanos(nowNanos);
     if (inFlightCount > 0) {
@@ -521,7 +497,6 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     deferredNanos = heartbeat.idleDelayNanos();
     if (!wasServing) {
       servingSinceNanos = scheduler.getNanoTime();
-      servedAttemptCount = 0;
     }
     appliedVersion = heartbeat.appliedVersion();
     if (!wasServing || appliedVersion != lastHeartbeatVersion) {

@@ -57,7 +57,6 @@ public final class ReplicaPool {
   private final Reactor reactor;
   private final ResendPolicy resendPolicy = new ResendPolicy();
   private final ReplicaReservations reservations;
-  private final ReplicaWarmer warmer;
   private final Cancellable tickTimer;
   private final long historyId;
   private final Cancellable maintenanceTimer;
@@ -81,7 +80,6 @@ public final class ReplicaPool {
     this.reactor = reactor;
     this.historyId = historyId;
     this.history = history;
-    warmer = new ReplicaWarmer(reactor);
     maintenanceTimer = reactor.scheduleRepeating(MAINTENANCE_INTERVAL, this::maintainLinks);
     tickTimer = reactor.scheduleRepeating(ReplicaConnection.TICK_INTERVAL, this::onTick);
   }
@@ -134,10 +132,6 @@ public final class ReplicaPool {
 
   public ResendPolicy getResendPolicy() {
     return resendPolicy;
-  }
-
-  public ReplicaWarmer getWarmer() {
-    return warmer;
   }
 
   public List<ReplicaConnection> listServing() {
@@ -328,7 +322,6 @@ public final class ReplicaPool {
 
   private void onReplicaServing() {
     hasServingReplica = true;
-    warmer.update(activeSet.getMembers(), reactor.getNanoTime());
     activeSet.assignTiers(reactor.getNanoTime());
   }
 
@@ -339,7 +332,6 @@ public final class ReplicaPool {
   private void onTick() {
     connections.keySet().forEach(ReplicaConnection::recordTick);
     updateReservations();
-    warmer.update(activeSet.getMembers(), reactor.getNanoTime());
     activeSet.update(reactor.getNanoTime());
   }
 
