@@ -11,7 +11,7 @@ an active set of replicas, a standby stays cold for as long as it is not needed,
 |---|---|
 | A share of the traffic that grows with time | The first clients still pay for class loading, new backends and plans. It does nothing for a standby. Not built. |
 | Synthetic statements | They know neither the application's plans nor its hot pages, and cannot write. See below. |
-| **Copies of real attempts** | Chosen. |
+| Copies of real attempts | Built, and [removed](#on-separate-machines-no-gain). Commit 28bf031d still has it. |
 
 Nothing has an effect before certification, so a dispatcher can already run a first statement twice. `ReplicaWarmer` sends a copy to
 one cold standby at a time, at most 8 in 16 ms per event loop, until that loop has sent it 3,000 attempts. A replica that returns
@@ -35,6 +35,23 @@ cores, data in memory, 7,400 transactions per second (35% of the closed loop). T
 **That gain is hardly above the noise.** On shared cores the starting JVM and its compiler delay all nodes, whoever sends it traffic.
 Hedges and [pings](slow-replicas.md) also act as a slow start. The two cases for which mirrors are meant were not measured: a replica with
 cores of its own, and a standby that has never run a transaction. If they show no gain either, delete `ReplicaWarmer`.
+
+### On separate machines: no gain
+
+Both cases were then measured on 16 four-core replicas with 12 dispatchers. A runtime switch alternated in one cluster. The hosts took up to
+5 of a client VM's 8 cores, so the table has the median over the drivers of the update p99, in ms: in the second before the event, and the
+worst of the next three.
+
+| event | with mirrors | without |
+|---|---|---|
+| 24,000 per second: the first three replicas are killed, and the next six have restarted 21 s before | 56 to 73; 54 to 52; 44 to 50 | 58 to 58; 56 to 54; 164 to 226 |
+| They return | 58 to 49; 43 to 50; 50 to 56 | 46 to 50; 54 to 163; 179 to 215 |
+| 55,000 per second: the first of two restarted replicas returns | 110 to 153; 77 to 78; 64 to 76 | 60 to 104; 66 to 75; 51 to 57 |
+| The mean time on a replica, in the 27 s around that | 9.2; 7.3; 7.4 | 6.2; 7.3; 7.4 |
+
+The leader's VM lost 1 to 2.6 cores in the runs at 24,000 that exceed 160 ms. Noise of this size hides a small gain, but no run shows one, and the mirrors
+were removed. One observation speaks for some slow start: five times, the switch released two or three cold replicas in the same instant, and that second had 160 to 380 ms.
+A replica that returns by itself still lags and misses pings, which probably admits its traffic gradually.
 
 ## A rolling restart
 
