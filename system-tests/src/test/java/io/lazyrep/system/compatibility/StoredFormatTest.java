@@ -35,7 +35,9 @@ class StoredFormatTest {
     "3, EMBEDDED",
     "3, POSTGRES",
     "4, EMBEDDED",
-    "4, POSTGRES"
+    "4, POSTGRES",
+    "5, EMBEDDED",
+    "5, POSTGRES"
   })
   void opensTheDataDirectories(int formatVersion, EngineKind engine) throws Exception {
     try (TestCluster cluster = startCluster(engine)) {
@@ -56,6 +58,12 @@ class StoredFormatTest {
             .contains("the engine holds version " + LAST_VERSION);
       }
       assertSampleContent(cluster, formatVersion, engine);
+      if (formatVersion >= 5 && engine == EngineKind.POSTGRES) {
+        try (Connection connection = cluster.connect()) {
+          assertThat(Sql.queryColumn(connection, "SELECT slot_name FROM pg_replication_slots"))
+              .containsExactly("warehouse");
+        }
+      }
       if (engine == EngineKind.POSTGRES) {
         // A replica that replays the old log must get the definitions of the upgraded one.
         cluster.runOnDirectory("cluster", "add-node", "replica").requireSuccess();
@@ -75,7 +83,9 @@ class StoredFormatTest {
     "3, EMBEDDED",
     "3, POSTGRES",
     "4, EMBEDDED",
-    "4, POSTGRES"
+    "4, POSTGRES",
+    "5, EMBEDDED",
+    "5, POSTGRES"
   })
   void restoresABackup(int formatVersion, EngineKind engine) throws Exception {
     try (TestCluster cluster = startCluster(engine)) {
@@ -107,12 +117,18 @@ class StoredFormatTest {
         .requireSuccess();
   }
 
+  private static long getLastVersion(int formatVersion, EngineKind engine) {
+    if (engine == EngineKind.EMBEDDED || formatVersion < 3) {
+      return LAST_VERSION;
+    }
+    // From format 5 on, ALTER ROLE precedes the creation of a replication slot.
+    return LAST_VERSION + EXTRA_VERSIONS + (formatVersion >= 5 ? 1 : 0);
+  }
+
   private static void assertSampleContent(TestCluster cluster, int formatVersion, EngineKind engine)
       throws SQLException {
     assertThat(cluster.getStatus().committedVersion())
-        .isEqualTo(
-            LAST_VERSION
-                + (formatVersion >= 3 && engine == EngineKind.POSTGRES ? EXTRA_VERSIONS : 0));
+        .isEqualTo(getLastVersion(formatVersion, engine));
     try (Connection connection = cluster.connect()) {
       assertThat(
               Sql.queryColumn(
