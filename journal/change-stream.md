@@ -84,3 +84,15 @@ The cost of a live consumer to commits is not established. One run, on a host th
 and with `pg_recvlogical`, which synchronized its output file on the cluster's disk. The overall p99 was 13.6, 14.8 and 28.1 ms
 without it, and 24.7, 31.2 and 32.5 ms with it. The lag was at most 1 s. A possible cause is that the stream makes a lazy replica
 apply eagerly. A second run without the synchronization did not get cores in time.
+
+A later run had `pg_recvlogical` write to memory, on 10 cores with 3 replicas and 3 certifiers. `pgbench -N` committed 500 transactions per
+second, in alternating windows of 6 s.
+
+| consumer | p50, ms | p99, ms |
+|---|---|---|
+| None | 4.4, 3.8, 4.2, 5.4 | 20.4, 9.3, 9.8, 12.4 |
+| Live | 3.9, 2.9, 4.2, 5.9 | 10.0, 10.0, 11.7, 13.3 |
+| Stopped with `SIGSTOP` | 3.7, 4.5, 4.5, 4.5 | 8.4, 9.4, 11.4, 14.6 |
+
+At this load no delay exceeds the noise. The stopped consumer's 0.7 MB probably fit in the buffers. At 2,000 per second, on a busier
+host, the cluster was saturated with and without a consumer (p50 of 104 to 1,028 ms), so the cost at peak load remains unknown.
