@@ -7,6 +7,7 @@ its time, and can name settings that no longer exist. The [manual](../README.md#
 ## Measurements
 
 - [Where the time goes in the on-sale](where-the-time-goes.md)
+- [Goodput on separate machines](goodput-on-separate-machines.md)
 - [Baseline](baseline.md)
 - [What the correctness fixes cost the on-sale](correctness-cost.md)
 - [The fixes of format 4, measured and checked together](cost-of-format-4-fixes.md)
@@ -52,6 +53,7 @@ its time, and can name settings that no longer exist. The [manual](../README.md#
 - [Cached rows that writesets keep current](row-cache.md)
 - [Versions by key prefix, and the result cache](scopes-and-result-cache.md)
 - [Replicas that are slow but alive](slow-replicas.md)
+- [What a dispatcher's time is spent on](dispatcher-cost.md)
 
 ## Execution and apply on PostgreSQL
 
@@ -135,6 +137,7 @@ its time, and can name settings that no longer exist. The [manual](../README.md#
 - [Upgrades without downtime](rolling-upgrades.md)
 - [Listing and ending sessions](session-activity.md)
 - [A status page that is true in an incident](status-page.md)
+- [Finding slow queries](slow-queries.md)
 
 ## The embedded engine
 
