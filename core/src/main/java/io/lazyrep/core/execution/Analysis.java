@@ -51,6 +51,12 @@ public record Analysis(
    */
   public record ConstraintChecks(boolean isInsertion, List<ScopeKey> keys, int uniqueKeyCount) {}
 
+  /**
+   * Ends a {@code CALL} that {@link #ofNames} analyzes for a read-only transaction. That cannot
+   * lock a row, so {@code locksRows} tells only whether the names reach a {@code LOCK TABLE}.
+   */
+  public static final String READ_ONLY_SUFFIX = " READ ONLY";
+
   public static final Analysis UNKNOWN = new Analysis(null, false);
 
   /** A query with unknown tables that locks rows. */

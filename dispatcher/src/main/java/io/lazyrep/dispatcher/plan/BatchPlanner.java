@@ -13,7 +13,8 @@ final class BatchPlanner {
    * What is known of one statement.
    *
    * @param analysis one with tables only if that describes the statement in its transaction
-   * @param locksRows whether it is known to lock rows, also through a view or a function
+   * @param locksRows whether it is known to lock rows, also through a view or a function. In a
+   *     read-only transaction, whether its code can lock a table.
    * @param footprint an upper bound of its tables, under the committed schema
    */
   record StatementFacts(
@@ -91,10 +92,8 @@ final class BatchPlanner {
   private static BatchPlan planStatement(
       StatementFacts facts, boolean finish, TransactionFacts transaction) {
     ParsedStatement statement = facts.statement();
-    if (transaction.isReadOnly() && !transaction.earlier().needsHome()) {
-      return statement.kind() == StatementKind.LOCK && !statement.tableLocks().tables().isEmpty()
-          ? planSchemaLock(transaction)
-          : UNKNOWN_READ;
+    if (transaction.isReadOnly() && !transaction.earlier().needsHome() && !locksAsReader(facts)) {
+      return UNKNOWN_READ;
     } else if (statement.touchesNoTable()) {
       return BatchPlan.EMPTY;
     }
@@ -118,6 +117,14 @@ final class BatchPlanner {
             : planKnownTables(facts, TableSet.copyOf(tables), transaction);
       }
     };
+  }
+
+  /** The only lock of a read-only transaction is that of a {@code LOCK TABLE}. */
+  private static boolean locksAsReader(StatementFacts facts) {
+    ParsedStatement statement = facts.statement();
+    return facts.locksRows()
+        || ((statement.kind() == StatementKind.LOCK || statement.kind() == StatementKind.PROCEDURAL)
+            && !statement.tableLocks().tables().isEmpty());
   }
 
   /** At snapshot isolation, the tables that its text names are resolved and added separately. */

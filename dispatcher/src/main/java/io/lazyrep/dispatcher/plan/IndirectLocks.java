@@ -61,9 +61,8 @@ final class IndirectLocks {
     hasProbedLock = false;
     footprints.clear();
     boolean isAnalyzed = findAnalyzedLocks(batch);
-    return transaction.isReadOnly(session)
-        || ((isAnalyzed || !options.canAwaitAnalysis())
-            && (probeLocks(batch) || !options.canAwaitProbe()));
+    return (isAnalyzed || !options.canAwaitAnalysis())
+        && (probeLocks(batch) || !options.canAwaitProbe());
   }
 
   /** Follows the end of a batch, whose statements can be large. */
@@ -140,9 +139,10 @@ final class IndirectLocks {
 
   /** Returns false if a probe has no analysis yet. */
   private boolean probeLocks(Batch batch) {
-    // At READ COMMITTED, whatever can run private code leases all tables.
-    boolean isReadCommitted = transaction.isReadCommitted(session);
-    if (isReadCommitted && session.getPinnedReplica() != null) {
+    // In a writer at READ COMMITTED, whatever can run private code leases all tables.
+    boolean isReadCommittedWriter =
+        transaction.isReadCommitted(session) && !transaction.isReadOnly(session);
+    if (isReadCommittedWriter && session.getPinnedReplica() != null) {
       return true;
     }
     SessionAnalyses analyses = session.getAnalyses();
@@ -153,14 +153,14 @@ final class IndirectLocks {
       ParsedStatement statement = statements.get(index);
       session.getPrivateCode().addDefinition(statement);
       mayHaveOwnSchema |= statement.kind() == StatementKind.DDL;
-      if (!mayLockRows(statement) || (index < resolvedCount && mayWriteRows(statement))) {
+      if (!mayLockRows(statement) || (index < resolvedCount && isAnalysisSufficient(statement))) {
         continue;
       }
       List<ParsedStatement> earlierStatements = statements.subList(0, index);
       probes = probes == null ? new IdentityHashMap<>() : probes;
       Optional<Statement> probe =
           probes.computeIfAbsent(
-              statement, key -> createProbe(key, earlierStatements, isReadCommitted));
+              statement, key -> createProbe(key, earlierStatements, isReadCommittedWriter));
       Analysis analysis =
           probe.isEmpty() ? Analysis.UNKNOWN_LOCKING : analyses.findProbeAnalysis(probe.get());
       isKnown &= analysis != null;
@@ -171,13 +171,22 @@ final class IndirectLocks {
       List<String> tables = LockProbe.isBlock(statement) ? null : analysis.tables();
       mayHaveOwnSchema |= tables == null;
       if (tables != null
-          && (isReadCommitted || (!mayHaveOwnSchema && session.getPinnedReplica() == null))) {
+          && (isReadCommittedWriter || (!mayHaveOwnSchema && session.getPinnedReplica() == null))) {
         footprints.put(statement, TableSet.copyOf(tables));
-      } else if (!isReadCommitted && probe.isPresent()) {
+      } else if (!isReadCommittedWriter && probe.isPresent()) {
         addUnpredictedProbe(probe.get().text());
       }
     }
     return isKnown;
+  }
+
+  /** An analysis counts row locks too, which must not send a read-only transaction home. */
+  private boolean isAnalysisSufficient(ParsedStatement statement) {
+    if (!transaction.isReadOnly(session)) {
+      return mayWriteRows(statement);
+    }
+    Analysis analysis = session.getAnalyses().findAnalysis(statement);
+    return analysis != null && analysis.tables() != null;
   }
 
   private void addUnpredictedProbe(String text) {
@@ -198,8 +207,10 @@ final class IndirectLocks {
     String code =
         LockProbe.findPreparedText(statement, earlierStatements, session.getState())
             + (omitsPrivateCode ? "" : session.getPrivateCode().findCode(statement));
-    return RowLocking.scanText(code) == RowLocking.NONE && !LockProbe.hasTableLock(code)
-        ? Optional.of(LockProbe.createProbe(statement, code))
+    boolean isReadOnly = transaction.isReadOnly(session);
+    return (isReadOnly || RowLocking.scanText(code) == RowLocking.NONE)
+            && !LockProbe.hasTableLock(code)
+        ? Optional.of(LockProbe.createProbe(statement, code, isReadOnly))
         : Optional.empty();
   }
 

@@ -431,9 +431,11 @@ public final class LeasePlacement implements HomePlacement {
           new BatchPlanner.StatementFacts(
               statement,
               isResolved ? analysis : Analysis.UNKNOWN,
-              statement.locksRows()
-                  || analysis.locksRows()
-                  || (!isResolved && indirectLocks.locksUnknownTables()),
+              transaction.isReadOnly(session)
+                  ? indirectLocks.locksUnknownTables()
+                  : statement.locksRows()
+                      || analysis.locksRows()
+                      || (!isResolved && indirectLocks.locksUnknownTables()),
               indirectLocks.getFootprint(statement)));
     }
     BatchPlan plan =

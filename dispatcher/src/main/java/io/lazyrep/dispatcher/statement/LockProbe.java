@@ -1,5 +1,6 @@
 package io.lazyrep.dispatcher.statement;
 
+import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.sql.SqlLexer;
@@ -21,7 +22,8 @@ public final class LockProbe {
   private LockProbe() {}
 
   /** {@code preparedText} is the result of {@link #findPreparedText} for {@code statement}. */
-  public static Statement createProbe(ParsedStatement statement, String preparedText) {
+  public static Statement createProbe(
+      ParsedStatement statement, String preparedText, boolean isReadOnly) {
     boolean hasCode = statement.kind() == StatementKind.PROCEDURAL && isBlock(statement);
     // The replica would take the keyword EXECUTE for dynamic SQL.
     String text =
@@ -39,7 +41,7 @@ public final class LockProbe {
             .distinct()
             .limit(MAX_NAME_COUNT)
             .map(name -> '"' + name.replace("\"", "\"\"") + '"')
-            .collect(Collectors.joining(" ", "CALL ", ""));
+            .collect(Collectors.joining(" ", "CALL ", isReadOnly ? Analysis.READ_ONLY_SUFFIX : ""));
     return new Statement(text, List.of());
   }
 

@@ -53,7 +53,17 @@ public final class CodeIndex {
       boolean hasConstraintTrigger,
       boolean takesLocks,
       boolean showsAllSettings,
-      LockUse lockUse) {}
+      LockUse lockUse) {
+    /** A read-only transaction cannot lock a row. */
+    public boolean takesLocks(boolean isReadOnly) {
+      return takesLocks && (!isReadOnly || lockUse.locksTable());
+    }
+
+    /** A read-only transaction fires no trigger. */
+    public boolean mayFireLockingCode(boolean isReadOnly) {
+      return !isReadOnly && lockUse.mayFireLockingCode();
+    }
+  }
 
   /** The components of {@link Reach} with these names, for one statement of a routine. */
   public record AddressUse(boolean readsAddress, boolean hasForeignAddress) {}

@@ -131,15 +131,17 @@ public final class StatementAnalyzer {
                 : CompletableFuture.completedFuture(
                     combineReach(
                         isCall(profile) ? index.predictFootprint(text) : null,
-                        startSchema.join().code().findReach(profile, text))));
+                        startSchema.join().code().findReach(profile, text),
+                        text.endsWith(Analysis.READ_ONLY_SUFFIX))));
   }
 
   private static Analysis combineReach(
-      FootprintIndex.@Nullable Prediction prediction, CodeIndex.Reach reach) {
+      FootprintIndex.@Nullable Prediction prediction, CodeIndex.Reach reach, boolean isReadOnly) {
     boolean firesLockingCode =
-        reach.lockUse().mayFireLockingCode() && (prediction == null || prediction.takesLocks());
+        reach.mayFireLockingCode(isReadOnly) && (prediction == null || prediction.takesLocks());
     return Analysis.ofNames(
-        prediction == null ? null : prediction.tables(), reach.takesLocks() || firesLockingCode);
+        prediction == null ? null : prediction.tables(),
+        reach.takesLocks(isReadOnly) || firesLockingCode);
   }
 
   private static boolean isCall(StatementProfile profile) {

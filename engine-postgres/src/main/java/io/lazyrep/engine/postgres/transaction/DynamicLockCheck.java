@@ -24,6 +24,7 @@ final class DynamicLockCheck {
 
   private final Supplier<CodeIndex> codeIndex;
   private final SessionVariables variables;
+  private final boolean isReadOnly;
 
   /** Whether a checked statement can have left a deferred trigger, or a portal with dynamic SQL. */
   private boolean mayResumeCheckedCode;
@@ -31,7 +32,8 @@ final class DynamicLockCheck {
   /** Whether the statement whose replies arrive is checked. */
   private boolean isActive;
 
-  DynamicLockCheck(Supplier<CodeIndex> codeIndex, SessionVariables variables) {
+  DynamicLockCheck(Supplier<CodeIndex> codeIndex, SessionVariables variables, boolean isReadOnly) {
+    this.isReadOnly = isReadOnly;
     this.variables = variables;
     this.codeIndex = codeIndex;
   }
@@ -47,7 +49,7 @@ final class DynamicLockCheck {
       boolean isChecked = mayResumeCheckedCode;
       return () -> isActive = isChecked;
     }
-    boolean isChecked = !reach.takesLocks() && !reach.lockUse().mayFireLockingCode();
+    boolean isChecked = !reach.takesLocks(isReadOnly) && !reach.mayFireLockingCode(isReadOnly);
     mayResumeCheckedCode |= isChecked && reach.mayWrite();
     return () -> isActive = isChecked;
   }

@@ -90,9 +90,8 @@ final class NoticeHandler implements TransactionCalls.Listener {
     }
   }
 
-  /** The server refuses the row locks of a read-only transaction. */
   private void onUnplannedLock() {
-    if (!isClosed && !start.isReadOnly() && !transaction.getProtocol().leasesAllTables()) {
+    if (!isClosed && !transaction.getProtocol().leasesAllTables()) {
       transaction.refuseLease();
     }
   }

@@ -54,7 +54,7 @@ final class TransactionEffects {
     DynamicAddressCheck addressCheck =
         new DynamicAddressCheck(() -> services.getSchemaFacts().code(), backend.code);
     DynamicLockCheck lockCheck =
-        new DynamicLockCheck(() -> services.getSchemaFacts().code(), variables);
+        new DynamicLockCheck(() -> services.getSchemaFacts().code(), variables, start.isReadOnly());
     trace = new NestedStatementTrace(backend, addressCheck, lockCheck);
     drawPlanner = new DrawPlanner(services, backend.connection);
     reachableCode = new ReachableCode(backend.connection, addressCheck, start.isPinned());
