@@ -163,3 +163,4 @@ its time, and can name settings that no longer exist. The [manual](../README.md#
 - [Review of the tests that changed for the lease](review-of-tests-for-the-lease.md)
 - [Auditing SQL's corners](sql-audit.md)
 - [The time of the test suite](test-suite-time.md)
+- [Review of the tests that changed before release 0.2.0](review-of-tests-for-0.2.0.md)

@@ -52,3 +52,13 @@ At snapshot isolation, the predicted footprint chose only the lease of a locking
 counted as a holder of all tables, so any row lock or `ALTER TABLE` aborted it unless it could move. It also followed every lease home.
 It now holds its predicted tables. A caller without a prediction, as of dynamic SQL, still holds all.
 The test is `test_routine_holds_only_its_tables.py`.
+
+## A routine's `LOCK TABLE` in a read-only transaction
+
+A review found this by reading. Such a transaction skipped the probes and the check of dynamic SQL, because the server refuses its row
+locks. It does allow every table lock.
+
+Treating it like a writer was rejected by reasoning: each report whose code has a `FOR UPDATE` in an unused branch would lease tables. Its
+probe therefore ends with `READ ONLY`, and the replica then counts only code that also has the word `LOCK`. The cost is one cached
+probe for each statement whose tables are unknown. The test is `test_read_only_routine_locks_table.py`. Of its five cases at snapshot
+isolation, only the `DO` block passed before.
