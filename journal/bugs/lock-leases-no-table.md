@@ -62,3 +62,6 @@ Treating it like a writer was rejected by reasoning: each report whose code has 
 probe therefore ends with `READ ONLY`, and the replica then counts only code that also has the word `LOCK`. The cost is one cached
 probe for each statement whose tables are unknown. The test is `test_read_only_routine_locks_table.py`. Of its five cases at snapshot
 isolation, only the `DO` block passed before.
+
+That fix was incomplete, as an independent test showed. With the lock in a literal argument, the replica saw it and skipped its check,
+but the probe has no literals. Code whose dynamic SQL comes from data is now always checked.

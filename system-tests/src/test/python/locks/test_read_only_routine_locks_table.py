@@ -16,6 +16,7 @@ SCHEMA = """
     CREATE PROCEDURE call_lock() LANGUAGE sql AS 'SELECT lock_shows()';
     CREATE TABLE scripts (body text); INSERT INTO scripts VALUES ('LOCK TABLE shows IN EXCLUSIVE MODE');
     CREATE FUNCTION run_script() RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE (SELECT body FROM scripts); END';
+    CREATE FUNCTION run_text(body text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE body; END';
     CREATE FUNCTION find_show(should_lock boolean) RETURNS int LANGUAGE plpgsql AS
         'BEGIN IF should_lock THEN PERFORM FROM shows FOR UPDATE; END IF; RETURN 1; END'"""
 
@@ -25,6 +26,7 @@ LOCK_STATEMENTS = {
     "block": "DO 'BEGIN LOCK TABLE shows IN EXCLUSIVE MODE; END'",
     "cursor": "DECLARE results CURSOR FOR SELECT lock_shows(); FETCH results",
     "stored_text": "SELECT run_script()",
+    "literal": "SELECT run_text('LOCK TABLE shows IN EXCLUSIVE MODE')",
 }
 
 pytestmark = pytest.mark.cluster(dispatchers=1)

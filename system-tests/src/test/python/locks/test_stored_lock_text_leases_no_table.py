@@ -71,6 +71,19 @@ def test_lock_from_data_excludes_another_replica(shared_cluster, name):
         execute(first, "COMMIT")
 
 
+def test_literal_lock_follows_another_literal_of_its_shape(shared_cluster):
+    create_schema(shared_cluster)
+    statement = "SELECT run_text('%s') AS literal"
+    with contextlib.closing(shared_cluster.connect(replica=1)) as first, \
+            contextlib.closing(shared_cluster.connect(replica=2)) as second:
+        for connection in first, second:
+            execute(connection, statement % "TABLE shows")
+        lock = statement % "LOCK TABLE shows IN EXCLUSIVE MODE"
+        execute(first, f"BEGIN; {lock}")
+        assert try_execute(second, f"BEGIN; SET LOCAL lock_timeout = 500; {lock}")[1] == "55P03"
+        execute(first, "COMMIT")
+
+
 def test_later_statement_skips_the_row_of_another_replica(cluster):
     create_schema(cluster)
     with contextlib.closing(begin_on_replica(cluster, "replica-1", "INSERT INTO sales VALUES (1)")) as first, \

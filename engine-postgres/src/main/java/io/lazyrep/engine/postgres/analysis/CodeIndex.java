@@ -74,13 +74,15 @@ public final class CodeIndex {
    * @param mayLockRows whether it or the code that it names can write or lock a row
    * @param mayFireLockingCode whether it can write, and any trigger or other implicit code in the
    *     schema has a locking clause or {@code LOCK TABLE}
+   * @param executesData whether data can supply dynamic SQL of the code that it names
    */
   public record LockUse(
       boolean catchesLockTimeout,
       boolean namesLockTimeout,
       boolean locksTable,
       boolean mayLockRows,
-      boolean mayFireLockingCode) {}
+      boolean mayFireLockingCode,
+      boolean executesData) {}
 
   /**
    * Returns a name and a text that it stands for. The empty name stands for the routines that a
@@ -289,6 +291,7 @@ public final class CodeIndex {
     boolean mayLockRows =
         mayWrite || takesLocks || search.traits.contains(CodeWords.Trait.HAS_UNINDEXED_CODE);
     boolean showsAllSettings = search.traits.contains(CodeWords.Trait.SHOWS_ALL_SETTINGS);
+    boolean namedCodeExecutesData = search.traits.contains(CodeWords.Trait.EXECUTES_DATA);
     search.traits.addAll(implicitCode.traits);
     if (profile.kind() != StatementKind.SET && profile.kind() != StatementKind.SHOW) {
       search.settingNames.addAll(implicitCode.settingNames);
@@ -319,7 +322,8 @@ public final class CodeIndex {
             search.traits.contains(CodeWords.Trait.NAMES_LOCK_TIMEOUT),
             search.traits.contains(CodeWords.Trait.LOCKS_TABLE),
             mayLockRows,
-            mayWrite && implicitCode.traits.contains(CodeWords.Trait.TAKES_LOCKS)));
+            mayWrite && implicitCode.traits.contains(CodeWords.Trait.TAKES_LOCKS),
+            namedCodeExecutesData));
   }
 
   private static String readText(Row row, int index) {

@@ -40,7 +40,8 @@ final class DynamicLockCheck {
 
   /**
    * Precedes each traced statement, and returns the task that must precede its replies. A statement
-   * whose code shows a lock needs no check: with dynamic SQL, it has leased all tables.
+   * whose code shows a lock has leased its tables. That does not hold for a lock in a literal
+   * argument, which the dispatcher's probe omits.
    *
    * @param reach null for code that earlier statements have left
    */
@@ -49,7 +50,9 @@ final class DynamicLockCheck {
       boolean isChecked = mayResumeCheckedCode;
       return () -> isActive = isChecked;
     }
-    boolean isChecked = !reach.takesLocks(isReadOnly) && !reach.mayFireLockingCode(isReadOnly);
+    boolean isChecked =
+        reach.lockUse().executesData()
+            || !(reach.takesLocks(isReadOnly) || reach.mayFireLockingCode(isReadOnly));
     mayResumeCheckedCode |= isChecked && reach.mayWrite();
     return () -> isActive = isChecked;
   }
