@@ -153,6 +153,7 @@ its time, and can name settings that no longer exist. The [manual](../README.md#
 - [The test runner](ci-design.md)
 - [Design review and first use](design-review.md)
 - [Checking the promises under faults](fault-verification.md)
+- [The promises of 0.2.0, checked](promise-check-of-0.2.0.md)
 - [The history checker](history-checker.md)
 - [Comparing with one server while a replica lags](lagging-replica-test.md)
 - [The benchmark's load driver](load-driver.md)
