@@ -14,6 +14,7 @@ its time, and can name settings that no longer exist. The [manual](../README.md#
 - [Each design of the shorter path, measured alone](designs-measured-alone.md)
 - [Measurements of faults, restarts, rebuilds and long runs](fault-measurements.md)
 - [The figures of release 0.1.0](figures-of-the-first-release.md)
+- [The figures of formats 3 and 4](figures-of-formats-3-and-4.md)
 - [The builds behind the figures on separate machines](figures-on-separate-machines.md)
 - [Separate machines](separate-machines.md)
 - [The shorter path and parallel apply on separate machines](shorter-path-on-vms.md)

@@ -2,7 +2,7 @@
 
 ## Cost
 
-The runs are in their order, on one 32-core VM. [Performance](../docs/performance.md#cost-of-the-fixes-of-format-4) has the commands.
+The runs are in their order, on one 32-core VM. [The page of earlier figures](figures-of-formats-3-and-4.md#cost-of-the-fixes-of-format-4) has the commands.
 
 | commit | on-sale per second | TPC-B at `READ COMMITTED` per second | seconds that the cores waited for the host |
 |---|---|---|---|

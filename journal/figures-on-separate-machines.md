@@ -1,6 +1,6 @@
 # The builds behind the figures on separate machines
 
-[Performance](../docs/performance.md) reports runs of several builds of one afternoon.
+[The page of earlier figures](figures-of-formats-3-and-4.md) reports runs of several builds of one afternoon.
 
 | runs | build |
 |---|---|

@@ -126,7 +126,7 @@ More loops mean more barriers (11,300 against 7,600 per second) and smaller pack
 ## The result
 
 Commit "Lower the rate of updates in proportion to the excess lag"; the figures are in
-[performance](../docs/performance.md#separate-machines). Afterwards all 16 replicas had equal checksums
+[the earlier figures](figures-of-formats-3-and-4.md#separate-machines). Afterwards all 16 replicas had equal checksums
 at version 9,033,769. Of the 69 seconds over the limit in 10 minutes, 44 lie within a minute of the
 start of the first or third backup, so backups still cost latency. The second one cost almost
 nothing. No spike recurred at the interval of checkpoints.

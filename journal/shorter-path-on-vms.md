@@ -1,6 +1,6 @@
 # The shorter path and parallel apply on separate machines
 
-The method is in [performance](../docs/performance.md#separate-machines). Every row is one run of 12 to 16 s,
+The method is in [the earlier figures](figures-of-formats-3-and-4.md#separate-machines). Every row is one run of 12 to 16 s,
 with p50/p99 in ms. The hosts were busy and varied from minute to minute, the data grew from run to run
 unless a row says "fresh", and a restart left cold JVMs. So only differences of a factor of two count, and
 the single gains of speculation, early snapshots, the commit preview and shared barriers are **not

@@ -110,12 +110,76 @@ stolen, the new build is the slowest of the three. In the third round it is at 3
 reads, and 16.5 and 45.7 ms for updates. A barrier took 3.0 ms on average, and certification 5.4. The last replicas are lazy ones that
 share a core: at this rate six cores barely carry twelve of them, and 11 s do not show that their lag stays bounded.
 
+## Release 0.2.0 (06672a8e)
+
+[Performance](../docs/performance.md#one-machine) has the command and the three rounds. This is the last and quietest closed loop, with 0.1 stolen cores.
+
+| question | measured |
+|---|---|
+| Rate, against the limit of 196,000 | 64,014, so it takes 3.1 times as long. That round's goodput takes 4.7 times. |
+| The typical request and the slowest 1%, ms | Reads 3.6 and 22.5; updates 17.9 and 47.5; `pay` 27.7 and 52.7 |
+| Cores computing; in the kernel, mostly sending; waiting for the disk; idle | 17.9; 7.5; 0.1; 5.2 |
+| What a request waits for, mean ms | Its barrier 2.9; each of its 0.5 requests to replicas 4.6; an update's certification 5.5, of which 1.9 precede the replication |
+| Thousands of versions that the replicas lack, of 520: half; 90%; the last | 65; 146; 167 |
+| Why the last are last | Twelve lazy replicas have half a core each, and use 0.45 to 0.49. The four active ones use 2.2 of their 3, and lack nothing. |
+
+| µs per transaction | driver | dispatchers | certifiers | agents | executing | applying | all, with other processes |
+|---|---|---|---|---|---|---|---|
+| The limit | 37 | 35 | 10 | with executing | 30 | 51 | 163 |
+| Round 1 | 54 | 104 | 32 | 68 | 67 | 112 | 439 |
+| Round 2 | 58 | 110 | 32 | 73 | 71 | 114 | 462 |
+| Round 3 | 51 | 95 | 25 | 62 | 62 | 96 | 395 |
+| Of it user | 20 | 53 | 15 | 48 | 53 | 91 | 278 |
+| Runnable | 463 | 24 | 54 | 96 | 54 | 115 | 820 |
+| Busiest thread | 1% | 71% | 33% | 53% | 5% | 49% | |
+| The peer's round 3 | 67 | | | | 227 | 67 | 361 |
+
+Round 3 is no better than the quiet round of e08fef65. The two builds did not alternate on one host, so these runs show neither the gain of
+huge pages and block loads, nor the cost of reserved backends.
+
+These are the open-loop steps in their order, as thousands offered per second, and the p99 of reads and of updates in ms:
+
+| | steps |
+|---|---|
+| lazyrep, round 1 | 39.6: 11.6/31.8; 23.8: 5.9/13.5; 31.7: 223.2/55; 27.7: 242.7/189.6; 25.7: 5.6/13.4; 26.7: 7.2/18.6; 30.0: 6.1/14.3; 10.0: 4.6/10.9 |
+| lazyrep, round 2 | 31.6: 10.4/29.1; 19.0: 6/14.2; 25.3: 6.1/14.6; 28.5: 7.8/20.9; 30.1: 7.3/16.8; 30.9: 7/16.5; 30.0: 6.8/16.3; 10.0: 4.5/11 |
+| lazyrep, round 3 | 29.8: 8.7/20.1; 35.8: 10.5/24.2; 42.9: 15/36; 39.3: 9.2/24.2; 41.1: 8.7/20.5; 42.0: 8.5/19.7; 30.0: 6.5/14.6; 10.0: 4.1/9.7 |
+| remote_apply, round 1 | 44.3: 54.7/159; 26.6: 2.6/114.7; 16.0: 4.4/98.3; 9.6: 2/90.9; 5.7: 1.4/6.4; 7.7: 1.4/6.2; 8.6: 1.9/66; 8.1: 1.3/5.4; 8.4: 1.5/83.2; 30.0: 2/120.1; 10.0: 1.5/112.1 |
+| remote_apply, round 2 | 52.7: 2.4/18; 63.2: 4/162.3; 57.9: 3/44; 55.3: 3.8/53.6; 54.0: 3.2/112.2; 30.0: 2/10.2; 10.0: 1.3/5.2 |
+| remote_apply, round 3 | 46.8: 2.9/26.6; 28.1: 2/7.9; 37.4: 2.2/13.2; 42.1: 2.3/22.2; 44.4: 1.9/14; 45.6: 2.1/12.5; 30.0: 1.7/6.5; 10.0: 1.2/4.6 |
+
+### Lag in the goodput search
+
+The search used to ignore lag. The growth of the lag during a step cannot decide, because a lazy replica's lag swings by 32,000 versions
+with each batch. The search now rejects a step that ends more than two batches behind. No step above came near that: latency ended each search.
+
+### Other loads against the last release
+
+Three alternating runs with 3 replicas, scale 50 and no pinning, of 4 to 7 s each. ee10cff4 precedes huge pages, block loads and reserved backends.
+The host took up to 5.3 cores in the first three rows, more often from the old build, and up to 2.5 in the fourth.
+
+| | c02c6b92 | ee10cff4 |
+|---|---|---|
+| On-sale, 256 connections, per second | 34,478; 30,404; 32,121 | 55,764; 54,388; 66,708 |
+| With the simple protocol | 10,827; 19,168; 20,519 | 23,181; 25,661; 28,387 |
+| `browse` | 71,259; 79,897; 87,525 | 83,376; 92,368; 117,297 |
+| On-sale, 16 connections | 10,990; 12,642; 15,239 | 12,372; 12,731; 14,556 |
+| Its update p50, ms | 3.4; 2.8; 2.6 | **4.1; 3.9; 3.4** |
+| On-sale, 1 connection | 724; 956; 1,228 | 956; 926; 1,316 |
+| 500 per second: read p50, ms | 1.55; 1.43; 1.31 | 1.17; 1.14; 1.14 |
+| Update p50, ms | 4.65; 4.28; 3.78 | 4.27; 4.28; 4.41 |
+| `counter`, 64 connections | 5,797; 6,284; 7,656 | 6,344; 6,711; 6,544 |
+
+The updates of 16 clients are a millisecond slower, and the cause is unknown. I first blamed pacing, whose intervals are 0 with so few connections per event loop.
+
 ## What stands in the way
 
 - **Apply, 16 times.** It is the largest part with the dispatchers. A lazy replica needs about 30 to 40 µs per writeset here, twice its
   cost on a quiet core. Its samples are B-tree comparisons, pruning, buffer lookups and new pages, so memory is the likely reason.
-  Six cores carry twelve such replicas up to 60,000 to 70,000 per second.
-- **Latency, not cores.** 512 connections need a mean of 5.7 ms for 90,000 per second. Barriers take 2 to 3 ms also without pacing,
+  At 06672a8e, six cores did not carry twelve such replicas even at 51,000 per second.
+- **The p99 of updates** ends the search, at half to two thirds of the closed loop's rate. Its median is only 5 to 8 ms there. Two steps had stalls
+  of over 200 ms, which were not traced.
+- **Latency, not cores.** 512 connections need a mean of 5.7 ms for 90,000 per second. Barriers took 2 to 3 ms also without pacing,
   because a loop answers a round's waiters one by one, at about 25 µs for each `send`.
 - **The idle cores** are the slack of the shares. Sharing them made things worse, as above.
 
@@ -128,7 +192,11 @@ share a core: at this rate six cores barely carry twelve of them, and 11 s do no
 | Six loops for each dispatcher instead of four, unpinned | 54,461 against 51,129, one run each |
 | Lazy replicas on all cores at idle priority | 20,000 to 27,000 on a host with steal. Each node is its own scheduler group, so the priority has no effect. |
 
-io_uring and the AOT cache were not tried. A dispatcher's initial heap rose to 256 MB, because its old generation was nearly full at
+Five other placements were compared in one warm cluster, with more cores for the certifiers, the driver, the dispatchers or the lazy replicas.
+The host stole 1 to 19 cores, and the rates of 5,000 to 42,000 followed that alone. So the comparison is void, and the placement stayed.
+On that host the search found 6,945 per second, and 5,341 for the peer.
+
+[Huge pages and io_uring](dispatcher-cost.md#jvm-and-transport) were later measured side by side. The AOT cache was not tried. A dispatcher's initial heap rose to 256 MB, because its old generation was nearly full at
 128 MB and full collections of 83 to 118 ms had been seen. That change was not measured alone.
 
 Wrong guesses: that lazy apply had doubled the cost of apply, when it had only been measured with replicas that kept up for the first
