@@ -86,13 +86,16 @@ that had lost about two cores. Such a replica fell behind by up to 262,000 versi
 | | 100,000 | 72 | 10/877 | 33/230 | 67; 614 | 4.2; 0.4 | No open holds. Five drivers met the limit. |
 | | 110,000 | 96 | 11/10,011 | 39/4,317 | 103; 5,792 | 4.3; 2.9 | 0.6% timed out |
 | 06672a8e | 46,000 | 15 | 15/63 | 51/192 | 179; 219 | 1.8; 0.5 | A backup's copies, and a handover |
-| | 50,000 | 15 | 10/1,133 | 33/268 | | 3.6; 0.3 | Five dispatchers had restarted. |
-| | 50,000 | 15 | 7/33 | **26/87** | | 2.3; 2.1 | |
+| | 50,000 | 15 | 10/1,133 | 33/268 | 68; 613 | 3.6; 0.3 | Five dispatchers had restarted. |
+| | 50,000 | 15 | 7/33 | **26/87** | 49; 123 | 2.3; 2.1 | |
+| | 50,000 | 15 | 8/174 | 29/278 | 48; 477 | 4.2; 0.5 | After the rolling restart |
 | | 60,000 | 15 | 8/44 | 27/104 | 48; 187 | 2.3; 1.7 | |
 | | 60,000 | 15 | 10/41 | 35/120 | 99; 170 | 1.9; 0.9 | A handover |
+| | 60,000 | 15 | 10/59 | 32/147 | 78; 220 | 2.9; 0.8 | After the rolling restart |
 | | 64,000 | 15 | 11/45 | 38/119 | 83; 190 | 2.5; 0.5 | |
 | | 70,000 | 15 | 6/32 | **24/79** | 55; 144 | 2.0; 0.3 | No replica lagged by over 2,000 versions. |
 | | 70,000 | 15 | 7/64 | 28/141 | 78; 256 | 3.6; 1.9 | |
+| | 70,000 | 15 | 14/181 | 51/243 | 161; 351 | 2.7; 1.8 | A minute after the rolling restart |
 | | 80,000 | 45 | 9/1,081 | 35/231 | 120; 862 | 3.4; 0.8 | A handover; two nodes were profiled. |
 | | 90,000 | 15 | 11/732 | 52/244 | 186; 415 | 2.6; 1.8 | |
 | | 90,000 | 15 | 9/1,923 | 43/213 | 150; 343 | 3.0; 1.4 | |
@@ -160,3 +163,13 @@ and in parentheses that of the median driver. A fault lasted 6 to 9 s.
 No transaction failed that could be retried, there was no anomaly, and `verify` then found the 16 replicas identical. The clients of a killed dispatcher moved to one neighbor, whose load doubled.
 
 `burst` offered 33,600 reads and 42,000 updates per second for 10 s. About 20,000 updates were admitted, and read p99 was 196 to 385 ms, which **misses** the limit. The median driver was within it 2 s after the end.
+
+**A rolling restart misses it too.** At 42,000 per second, all 35 nodes restarted in 303 s, each as soon as the previous one was healthy. There was no anomaly.
+
+| nodes | seconds | update p99 of the median driver | worst p99 of all clients | failures |
+|---|---|---|---|---|
+| Certifiers | 26 | 73 to 352 | 1,376 | None |
+| Replicas | 196 | 49 to 145 | 618 | None |
+| Dispatchers | 80 | 66 to 504 | 10,486 | 9,173 timeouts; 3,137 updates got 57P01, which the driver counts as an unknown outcome |
+
+Each dispatcher's 600 clients log in to a neighbor at once, and about 5 s later move again, to a cold one. The [advice](../docs/operations.md#change-the-cluster-under-load) to wait between dispatchers stands.
