@@ -14,11 +14,11 @@ its time, and can name settings that no longer exist. The [manual](../README.md#
 - [Each design of the shorter path, measured alone](designs-measured-alone.md)
 - [Measurements of faults, restarts, rebuilds and long runs](fault-measurements.md)
 - [The figures of release 0.1.0](figures-of-the-first-release.md)
-- [The figures of formats 3 and 4](figures-of-formats-3-and-4.md)
 - [The builds behind the figures on separate machines](figures-on-separate-machines.md)
 - [Separate machines](separate-machines.md)
 - [The shorter path and parallel apply on separate machines](shorter-path-on-vms.md)
 - [Sixteen replicas on one machine](one-machine-tuning.md)
+- [The figures of formats 3 and 4](figures-of-formats-3-and-4.md)
 
 ## Certifiers
 
@@ -149,12 +149,12 @@ its time, and can name settings that no longer exist. The [manual](../README.md#
 
 ## Tests and reviews
 
+- [The promises of 0.2.0, checked](promise-check-of-0.2.0.md)
 - [What real clients broke](application-compatibility.md)
 - [Auditing scopes, cached results and dynamic SQL](audit.md)
 - [The test runner](ci-design.md)
 - [Design review and first use](design-review.md)
 - [Checking the promises under faults](fault-verification.md)
-- [The promises of 0.2.0, checked](promise-check-of-0.2.0.md)
 - [The history checker](history-checker.md)
 - [Comparing with one server while a replica lags](lagging-replica-test.md)
 - [The benchmark's load driver](load-driver.md)
