@@ -52,3 +52,7 @@ No new test is unable to fail, and none asserts an upper bound of a duration. Th
 
 - The two stored samples of format 5.
 - The fixtures and helpers that did not change, except for a few lines behind these verdicts.
+
+## Changed after this review
+
+The dynamic lock of `RowLockTest.modesConflictAsOnOneServer` runs under a lease, because a replica now refuses it without one. Its assertions are the same.

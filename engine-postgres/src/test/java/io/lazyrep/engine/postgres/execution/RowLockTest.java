@@ -120,16 +120,21 @@ class RowLockTest extends SharedReplica {
     assertThat(listConflictingIds(writeset, INSERT_TICKET)).containsExactly(1);
   }
 
+  private Writeset captureUnderLease(String statement) {
+    TestSession.Transaction leased = new LeasedAttempt(replica, false, TableSet.ALL).transaction;
+    leased.query(statement);
+    Writeset writeset = leased.finishWithoutCommit();
+    leased.call(EngineTransaction::abort);
+    return writeset;
+  }
+
   @Test
   void aLockFromDataNeedsTheLeaseAndExcludesWritesAndReferencesOfItsRow() {
     String statement = "SELECT run_sql('SELECT FROM shows WHERE id = 1 F' || 'OR UPD' || 'ATE')";
     assertThat(session.begin().run(statement).getOutcome())
         .isInstanceOf(Outcome.LeaseRefused.class);
 
-    TestSession.Transaction leased = new LeasedAttempt(replica, false, TableSet.ALL).transaction;
-    leased.query(statement);
-    Writeset writeset = leased.finishWithoutCommit();
-    leased.call(EngineTransaction::abort);
+    Writeset writeset = captureUnderLease(statement);
 
     assertThat(listConflictingIds(writeset, UPDATE_SHOW)).containsExactly(1);
     assertThat(listConflictingIds(writeset, INSERT_TICKET)).containsExactly(1);
@@ -157,7 +162,9 @@ class RowLockTest extends SharedReplica {
   void modesConflictAsOnOneServer(String mode, String expectedModes) {
     String query = "SELECT id FROM shows WHERE id = 1 FOR %s";
     for (String template : List.of(query, "SELECT run_sql('" + query + "')")) {
-      Writeset writeset = capture(template.formatted(mode));
+      String statement = template.formatted(mode);
+      Writeset writeset =
+          template.equals(query) ? capture(statement) : captureUnderLease(statement);
       List<String> conflictingModes =
           List.of("KEY SHARE", "SHARE", "NO KEY UPDATE", "UPDATE").stream()
               .filter(other -> haveConflict(writeset, capture(query.formatted(other))))
