@@ -71,7 +71,9 @@ public final class LockWaits {
       Sql.execute(waiter, "SET lazyrep.replica = '" + replicaId + "'");
       // The time prevents a replay.
       Sql.execute(waiter, "BEGIN; SELECT clock_timestamp()");
-      assertThat(commitAheadOf(cluster, holder, waiter, sql + "; COMMIT"))
+      String sqlState = commitAheadOf(cluster, holder, waiter, sql);
+      // The holder's lock ends before its certification, which an earlier COMMIT could overtake.
+      assertThat(sqlState.isEmpty() ? Sql.startStatement(waiter, "COMMIT").join() : sqlState)
           .as("the SQLSTATE of %s on a snapshot from before the commit of %s", sql, holderSql)
           .isEqualTo("40001");
     }
