@@ -202,3 +202,15 @@ After 1.4.1, JRaft's commit 30fc5680 releases the node's lock if `stepDown` thro
 - Runs 21 to 34 and the directed tests were not repeated after the two fixes for finding 3.
 - No bound on latency was checked, and the rates were far below the peak.
 - The metrics do not count evictions from the row cache. Run 21 loaded 1,478 scopes through the small cache, but some of those loads followed invalidations.
+
+## Sixteen replicas on separate machines, after the last fix
+
+The model that measured these machines, and also wrote some of the code, ran 81eeeb21 once for 220 s at 49,000 per second, which is 70% of the best goodput.
+Its 12 faults were eight partitions, a replica's power loss, a killed leader, a killed dispatcher and a paused leader.
+
+| check | result |
+|---|---|
+| The on-sale, 10.8 million transactions | No anomaly; 245 unknown outcomes and 29 timeouts |
+| `lazyrep check` beside it, 119,314 transactions | No anomaly. The longest commit gap was 3.2 s, while no quorum existed for 3 s. |
+| `verify` | 16 identical replicas |
+| Latency | **Missed.** The update p99 was 88 to 179 ms before the first fault, and the worst second of each fault had 0.2 to 9.9 s. |

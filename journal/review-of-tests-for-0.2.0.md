@@ -56,3 +56,7 @@ No new test is unable to fail, and none asserts an upper bound of a duration. Th
 ## Changed after this review
 
 The dynamic lock of `RowLockTest.modesConflictAsOnOneServer` runs under a lease, because a replica now refuses it without one. Its assertions are the same.
+
+`LockWaits.assertCertified` had a race, which failed `PostgresCornerCasesTest` once. A replica releases the holder's lock before its certification, so
+the waiter's `COMMIT` could come first, and the holder was then replayed. With that replay prevented, the waiter won 12 of 382 rounds on a busy machine, and
+both never committed. The waiter now commits after the holder, and must still get `40001`.

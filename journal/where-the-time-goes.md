@@ -201,3 +201,16 @@ On that host the search found 6,945 per second, and 5,341 for the peer.
 
 Wrong guesses: that lazy apply had doubled the cost of apply, when it had only been measured with replicas that kept up for the first
 time; and that pacing explained the barrier's 3 ms.
+
+## The last changes, alternately
+
+Three alternating rounds of 657a9af4, which has the product code of e08fef65, and 8da6f017. Huge pages, block loads and reserved backends together show no gain
+in the closed loop. Each open-loop run had a new driver, with only 5 to 10 s of warm-up, and its stalls were not traced. No run had an anomaly.
+
+| | 657a9af4 | 8da6f017 |
+|---|---|---|
+| Seconds of CPU that the host took | 15; 4; 157 | 44; 110; 223 |
+| Closed loop, per second | 56,747; 60,560; 59,686 | 53,439; 63,148; 54,043 |
+| µs per transaction | 403; 418; 391 | 449; 392; 437 |
+| 35,000 offered: p99 of reads/updates, ms | 16/29; 8/19; 117/69 | 576/343; 1,077/663; 22/41 |
+| 45,000 offered | 613/50; 1,760/197; 1,633/222 | 1,281/472; 2,142/298; 229/30 |
