@@ -214,3 +214,8 @@ Its 12 faults were eight partitions, a replica's power loss, a killed leader, a 
 | `lazyrep check` beside it, 119,314 transactions | No anomaly. The longest commit gap was 3.2 s, while no quorum existed for 3 s. |
 | `verify` | 16 identical replicas |
 | Latency | **Missed.** The update p99 was 88 to 179 ms before the first fault, and the worst second of each fault had 0.2 to 9.9 s. |
+
+## The eight runs, repeated on 2b83cc1d
+
+Seven passed. No history violated a promise, and `verify` passed after all eight. **Run 22 failed:** four seconds after a postmaster was killed, an agent
+halted with a `NullPointerException` in `AgentAttempt.awaitLease`, which `awaitDelayedAborts` had called. That bug is open, and has no test.
