@@ -135,9 +135,9 @@ def execute_with_retry(cluster, sql, timeout_seconds, **connection_options):
             time.sleep(0.5)
 
 
-def begin_on_replica(cluster, replica_id, query):
+def begin_on_replica(cluster, replica_id, query, dispatcher=1):
     """Returns a connection whose open transaction has run `query` on `replica_id`. Its session is not fixed there."""
-    connection = cluster.connect()
+    connection = cluster.connect(dispatcher=dispatcher)
     execute(connection, f"BEGIN; SET LOCAL lazyrep.replica = '{replica_id}'")
     execute(connection, query)
     execute(connection, "SET LOCAL lazyrep.replica = DEFAULT")
