@@ -4,7 +4,6 @@ import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.model.ResultEffects;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,9 +50,11 @@ public final class ContentionState {
         && history.isGroupable(nowNanos);
   }
 
-  /** See {@link Contention#suspendGrouping}. {@link #mayJoinGroup} must have held. */
+  /** See {@link Contention#suspendGrouping}. */
   public void suspendGrouping(long nowNanos) {
-    Objects.requireNonNull(history).suspendGrouping(nowNanos);
+    if (history != null) {
+      history.suspendGrouping(nowNanos);
+    }
   }
 
   public void enterQueue(GroupMembership membership) {

@@ -247,7 +247,15 @@ public final class BatchExecution implements Execution, Watchdog.Watched, LockCa
         : session
             .getGroups()
             .tryJoin(
-                new QueuedBatch(session, transaction, batch, finish, listener, resume, this::end));
+                new QueuedBatch(
+                    session,
+                    transaction,
+                    batch,
+                    finish,
+                    listener,
+                    resume,
+                    () -> transaction.contention.suspendGrouping(cluster.getNanoTime()),
+                    this::end));
   }
 
   private void startSpeculation() {

@@ -52,7 +52,8 @@ public final class ForwardedMember implements GroupMembership {
                       member.batch(),
                       true,
                       new ProxyListener(session),
-                      () -> runAtOrigin(this::runAlone),
+                      () -> runAtOrigin(member.runAlone()),
+                      () -> origin.execute(member.suspendGrouping()),
                       () -> {}));
             });
   }
@@ -70,11 +71,6 @@ public final class ForwardedMember implements GroupMembership {
 
   private void failMember(RuntimeException cause) {
     origin.execute(() -> member.session().getGuard().failSession(cause));
-  }
-
-  private void runAlone() {
-    member.transaction().contention.suspendGrouping(origin.getNanoTime());
-    member.runAlone().run();
   }
 
   /** Drops {@code action} if the client has gone. */

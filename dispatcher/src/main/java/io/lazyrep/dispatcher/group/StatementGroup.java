@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs autocommit statements of several sessions in sequence in one transaction. Each sees the
  * results of its predecessors and gets its own output, but only once the whole group has committed.
+ * A statement that fails runs again alone, and gets the outcome of that execution.
  *
  * <p>The group is an ordinary transaction of a session of its own. Its barrier follows the arrival
  * of every member, and its transaction id stands for all of them in an 08007 error.
@@ -210,8 +211,7 @@ public final class StatementGroup implements ResultListener {
   }
 
   private void handleFailure(String sqlState, byte[] errorResponse, boolean isCommitFailure) {
-    List<byte[]> results = splitOutput();
-    int successCount = results.size() - 1;
+    int successCount = splitOutput().size() - 1;
     if ((sqlState.equals(SqlError.TRANSACTION_RESOLUTION_UNKNOWN) && isCommitFailure)
         || sqlState.equals(SqlError.CANNOT_CONNECT_NOW)) {
       // The waiters must not sit through the timeouts of several groups.
@@ -228,8 +228,16 @@ public final class StatementGroup implements ResultListener {
       // The error may depend on predecessors that have not committed. They go first, by themselves.
       listener.onRolledBack(members, successCount);
     } else {
+      // A group checks deferrable constraints at once, so the error may not occur outside it.
       listener.onRolledBack(members.subList(1, members.size()), 0);
-      reportFailure(members.get(0), results.get(0), sqlState, errorResponse);
+      runAlone(members.get(0));
+    }
+  }
+
+  /** Continues the member's own execution, unless its client has gone. */
+  static void runAlone(QueuedBatch member) {
+    if (member.transaction().contention.leaveQueue()) {
+      member.runAlone().run();
     }
   }
 

@@ -147,9 +147,8 @@ public final class StatementQueue implements StatementGroup.Listener {
     waiters.clear();
     releasePermit();
     for (QueuedBatch member : released) {
-      if (member.transaction().contention.leaveQueue()) {
-        member.runAlone().run();
-      }
+      member.suspendGrouping().run();
+      StatementGroup.runAlone(member);
     }
   }
 
