@@ -88,7 +88,7 @@ final class GroupMember {
                     addsKeys ? new Changes(steps).encode() : writeset.changes()));
   }
 
-  private static CompletableFuture<?> joinGroup(
+  private CompletableFuture<?> joinGroup(
       Terms terms,
       boolean changesSchema,
       List<TableAccess> accesses,
@@ -107,7 +107,10 @@ final class GroupMember {
     }
     accesses.add(terms.group().toAccess());
     KeyDefinition key = terms.newKey();
-    if (key == null || access.mode() != TableAccess.Mode.WRITE) {
+    if (access.mode() != TableAccess.Mode.WRITE || (key == null && !mayAddScopeKeys(terms))) {
+      return CompletableFuture.completedFuture(null);
+    } else if (key == null) {
+      accesses.set(accesses.indexOf(access), widenScopes(access, access.exclusiveKeys()));
       return CompletableFuture.completedFuture(null);
     }
     List<byte[]> images = new ArrayList<>();
@@ -123,16 +126,27 @@ final class GroupMember {
         .thenAccept(
             keys -> {
               keys.addAll(new LongOpenHashSet(access.exclusiveKeys()));
-              // The index adds scopes, for which the old images are unknown.
-              accesses.set(
-                  accesses.indexOf(access),
-                  new TableAccess(
-                      access.table(),
-                      access.mode(),
-                      access.stableSinceVersion(),
-                      keys.toLongArray(),
-                      access.sharedKeys()));
+              accesses.set(accesses.indexOf(access), widenScopes(access, keys.toLongArray()));
             });
+  }
+
+  /**
+   * A table has a limited number of scope keys, so a dropped index can make room for another key.
+   * The terms of one change do not tell its combined effect with a second one.
+   */
+  private boolean mayAddScopeKeys(Terms terms) {
+    return !terms.table().keys().scopeKeys().containsAll(terms.changedTable().keys().scopeKeys())
+        || groups.stream().filter(each -> each.table().oid() == terms.table().oid()).count() > 1;
+  }
+
+  /** The writeset lacks the scopes of a new scope key, so it must count for the whole table. */
+  private static TableAccess widenScopes(TableAccess access, long[] exclusiveKeys) {
+    return new TableAccess(
+        access.table(),
+        access.mode(),
+        access.stableSinceVersion(),
+        exclusiveKeys,
+        access.sharedKeys());
   }
 
   /** A client could also call {@code commit_index_change} beside other statements. */
