@@ -71,6 +71,8 @@ final class NoticeHandler implements TransactionCalls.Listener {
       }
     } else if (SettingTracker.isAssignment(notice)) {
       effects.onAssignment(SettingTracker.readAssignedName(notice));
+    } else if (SnapshotExports.isExport(notice)) {
+      transaction.recordExport(notice.fields().getOrDefault('M', ""));
     } else if (isDebugOutput) {
       effects.getTrace().checkStatement(notice, effects::acceptNestedChange);
     } else if (!effects.getTrace().hidesNotice(notice) && !isWalLevelWarning(notice)) {

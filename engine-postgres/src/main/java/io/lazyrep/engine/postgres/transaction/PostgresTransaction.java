@@ -55,6 +55,9 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
 
   private @Nullable ExportedSnapshot importedSnapshot;
 
+  /** Present once its client has exported a snapshot. */
+  private SnapshotExports.@Nullable Exporter exporter;
+
   /** Present once it has ended by {@link #suspend}. */
   private @Nullable Cancellable suspension;
 
@@ -104,6 +107,13 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
 
   @Nullable ExportedSnapshot getImportedSnapshot() {
     return importedSnapshot;
+  }
+
+  /** Follows each call of {@code pg_export_snapshot}. */
+  void recordExport(String snapshotId) {
+    if (exporter == null && !hasEnded()) {
+      exporter = services.getSnapshotExports().addExporter(snapshotId);
+    }
   }
 
   /** Returns a future of whether its running statement waits for a lock. */
@@ -269,6 +279,9 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
     byte[] output = getExecutor().takeOutput();
     Completion completion = getExecutor().takeCompletion(outcome, parameters);
     boolean finishes = run.finishes();
+    if (exporter != null && outcome instanceof Outcome.Finished) {
+      exporter.recordEnd(true);
+    }
     run = new Run(List.of(), Run.NONE.entries(), finishes);
     if (!finishes) {
       isCancelRequested = false;
@@ -451,6 +464,9 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
       return;
     }
     changeState(TransactionState.ENDED);
+    if (exporter != null) {
+      exporter.recordEnd(false);
+    }
     protocol.close();
     if (executor != null) {
       executor.close();

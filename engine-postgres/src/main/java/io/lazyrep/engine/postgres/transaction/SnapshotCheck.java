@@ -39,6 +39,9 @@ public final class SnapshotCheck {
   /** The version of an imported snapshot, which is older than the transaction. */
   private long importedVersion = Long.MAX_VALUE;
 
+  /** The transactions whose locks protect the tables of an imported snapshot. */
+  private List<SnapshotExports.Exporter> exporters = List.of();
+
   SnapshotCheck(TransactionServices services, AnalysisContext context, PooledBackend backend) {
     this.services = services;
     this.context = context;
@@ -69,7 +72,12 @@ public final class SnapshotCheck {
    * {@code isAnalyzable} is false if the session's own state can change the statement's meaning.
    */
   void addStatement(StatementProfile profile, StatementFacts facts, boolean isAnalyzable) {
-    hasJustImported |= profile.statement().text().startsWith(SNAPSHOT_IMPORT);
+    String text = profile.statement().text();
+    if (text.startsWith(SNAPSHOT_IMPORT)) {
+      hasJustImported = true;
+      String snapshotId = text.substring(SNAPSHOT_IMPORT.length()).replace("'", "");
+      exporters = services.getSnapshotExports().findExporters(snapshotId);
+    }
     // LOCK TABLE reads no row, and a query for its tables would take the snapshot.
     if (!isEnabled || profile.kind() == StatementKind.LOCK) {
       return;
@@ -153,10 +161,16 @@ public final class SnapshotCheck {
         || services.getSchemaFacts().routines().effects().mayReleaseLocks();
   }
 
-  /** Whether no table of the current run was truncated or rewritten after the snapshot. */
+  /**
+   * Whether no table of the current run was truncated or rewritten after the snapshot, and no
+   * schema change has followed an abort of the snapshot's exporter.
+   */
   public boolean isSnapshotValid(long startVersion) {
     long snapshotVersion = Math.min(startVersion, importedVersion);
-    if (lockedOids != null && !lockedOids.contains(0L)) {
+    if (!exporters.isEmpty()
+        && exporters.stream().anyMatch(SnapshotExports.Exporter::hasMissedSchemaChange)) {
+      return false;
+    } else if (lockedOids != null && !lockedOids.contains(0L)) {
       return services.getDatabase().isSnapshotValidFor(snapshotVersion, lockedOids);
     } else if (needsAnalyses(snapshotVersion)) {
       return false;

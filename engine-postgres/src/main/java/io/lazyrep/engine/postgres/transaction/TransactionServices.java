@@ -60,6 +60,7 @@ public final class TransactionServices {
   private final DefinitionChanges definitionChanges = new DefinitionChanges();
   private final UserTypes userTypes = new UserTypes();
   private final LeaseUsers leaseUsers;
+  private final SnapshotExports snapshotExports;
   private SchemaFacts schemaFacts;
   private RoleDefaults roleDefaults = RoleDefaults.NONE;
   private @Nullable ReloadMonitor reloadMonitor;
@@ -78,6 +79,7 @@ public final class TransactionServices {
     this.schemaFacts = schemaFacts;
     scheduler = context.reactor();
     leaseUsers = new LeaseUsers(scheduler);
+    snapshotExports = new SnapshotExports(database);
     agentCalls =
         new AgentCalls(context, new BackendSessions(pool, monitor), connector.getSocketDirectory());
     blockerResolver = new BlockerResolver(database, pool, monitor, scheduler, context.metrics());
@@ -117,6 +119,10 @@ public final class TransactionServices {
         key ->
             new ClientSettings(
                 key.login(), key.startupParameters(), key.settings(), key.definedNames()));
+  }
+
+  SnapshotExports getSnapshotExports() {
+    return snapshotExports;
   }
 
   public UserTypes getUserTypes() {
