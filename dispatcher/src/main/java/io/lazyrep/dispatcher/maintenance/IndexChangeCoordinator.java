@@ -51,9 +51,11 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
   /** The cleanup waits for open transactions, which the client need not do. */
   private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(1);
 
-  /** The last is the error of a replica that no longer has the pending index. */
+  /** The error of a replica that no longer has the pending index. */
+  private static final String INDEX_LOST_STATE = "55000";
+
   private static final Set<String> RETRYABLE_STATES =
-      Set.of(SqlError.SERIALIZATION_FAILURE, SqlError.CANNOT_CONNECT_NOW, "55000");
+      Set.of(SqlError.SERIALIZATION_FAILURE, SqlError.CANNOT_CONNECT_NOW, INDEX_LOST_STATE);
 
   private final ClusterAccess cluster;
   private final SessionContext session;
@@ -275,6 +277,10 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
             report(new IndexChangeStatus.Failed(error));
           } else if (RETRYABLE_STATES.contains(sqlState) && attemptCount < MAX_ATTEMPT_COUNT) {
             repeatAttempt(sqlState);
+          } else if (sqlState.equals(INDEX_LOST_STATE)) {
+            fail(
+                ClusterErrors.createConflict(
+                    "repeated interruptions of the index change", error.message()));
           } else {
             fail(error);
           }
@@ -285,7 +291,7 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
   private void repeatAttempt(String sqlState) {
     if (isCancelled) {
       fail(ClusterErrors.CANCELED);
-    } else if (sqlState.equals("55000")) {
+    } else if (sqlState.equals(INDEX_LOST_STATE)) {
       cleanUp(
           () -> {
             if (isCancelled) {

@@ -25,8 +25,10 @@ final class IndexRenumberer {
   /** The applier then takes the lock, which aborts the transactions that use the table. */
   private static final int MAX_ATTEMPT_COUNT = 20;
 
-  /** A lock timeout and a deadlock. */
-  private static final Set<String> RETRYABLE_STATES = Set.of("55P03", "40P01");
+  /**
+   * A lock timeout, a deadlock, and a relation that was dropped or renamed during its lock wait.
+   */
+  private static final Set<String> RETRYABLE_STATES = Set.of("55P03", "40P01", "42P01");
 
   private static final String RENUMBER =
       "SELECT lazyrep_internal.renumber_index($1::oid, $2::int8)";

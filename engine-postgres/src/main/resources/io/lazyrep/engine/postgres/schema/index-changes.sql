@@ -158,6 +158,8 @@ BEGIN
     PERFORM lazyrep_internal.disable_pending_indexes(requested_id, false);
     UPDATE lazyrep_internal.index_changes SET state = 'abandoned'
     WHERE change_id = requested_id AND state <> 'reindexing';
+    -- With unflushed counts of the dropped index, this backend could not reset its statistics in renumber_index.
+    PERFORM pg_stat_force_next_flush();
 END $$;
 
 -- The committed form of CREATE INDEX CONCURRENTLY. It takes no lock that a reader or writer waits for,

@@ -50,19 +50,19 @@ END $$;
 CREATE OR REPLACE FUNCTION lazyrep_internal.invalidate_table(table_id oid) RETURNS void
 LANGUAGE sql AS 'UPDATE pg_catalog.pg_class SET relchecks = relchecks WHERE oid = table_id';
 
--- The exclusive lock aborts the local transactions that use the table.
+-- The exclusive lock aborts the local transactions that use the table. The ids come from the snapshot, and until
+-- that lock another backend can renumber an index, drop it, or replace the original with it. So each is dropped
+-- by the name that it has in the snapshot.
 CREATE OR REPLACE FUNCTION lazyrep_internal.drop_pending_indexes(index_ids oid[]) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
-    index_id regclass;
+    pending record;
 BEGIN
-    FOREACH index_id IN ARRAY index_ids LOOP
-        BEGIN
-            EXECUTE format('DROP INDEX %s', index_id);
-        EXCEPTION WHEN undefined_object OR syntax_error THEN
-            -- DROP INDEX CONCURRENTLY has finished meanwhile.
-            NULL;
-        END;
+    FOR pending IN SELECT oid, relnamespace, relname FROM pg_class WHERE oid = ANY (index_ids) LOOP
+        EXECUTE format('DROP INDEX IF EXISTS %s.%I', pending.relnamespace::regnamespace, pending.relname);
+        IF lazyrep_internal.has_object('pg_class', pending.oid::bigint) THEN
+            RAISE serialization_failure USING MESSAGE = 'REINDEX CONCURRENTLY has replaced an index that it affects';
+        END IF;
     END LOOP;
 END $$;
 

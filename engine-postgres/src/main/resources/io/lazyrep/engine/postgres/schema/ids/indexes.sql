@@ -13,11 +13,17 @@ BEGIN
         RETURN;
     END IF;
     -- These commands only exclude DDL. LOCK accepts neither an index nor a materialized view.
-    EXECUTE format('ALTER TABLE ONLY %s RESET (lazyrep_unused); COMMENT ON INDEX %s IS %L',
-        table_id, index_id::regclass, obj_description(index_id, 'pg_class'));
+    EXECUTE format('ALTER TABLE ONLY %s RESET (lazyrep_unused)', table_id);
+    IF NOT lazyrep_internal.has_object('pg_class', index_id::bigint) THEN
+        RETURN;
+    END IF;
+    EXECUTE format('COMMENT ON INDEX %s IS %L', index_id::regclass, obj_description(index_id, 'pg_class'));
     PERFORM lazyrep_internal.invalidate_relations(lazyrep_internal.renumber_catalog_rows(
         jsonb_build_object('pg_class', jsonb_build_object(index_id, new_id)), false));
     PERFORM lazyrep_internal.lock_renumbered_relations(ARRAY[table_id]);
+    -- A dropped index can have had new_id. Its statistics entry stays, marked as dropped, while backends refer to it,
+    -- and one with unflushed counts of it would panic at the commit of a second drop. A counted read resets the entry.
+    PERFORM lazyrep_internal.read_page(new_id::oid::regclass::text, 0);
 END $$;
 
 -- Follows publish_index in the log. Only a replica that has just built the index still has to renumber it.
