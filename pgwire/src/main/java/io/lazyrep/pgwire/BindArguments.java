@@ -23,9 +23,31 @@ public record BindArguments(
       }
       return arguments;
     } catch (IndexOutOfBoundsException exception) {
-      throw new SqlErrorException(
-          SqlError.PROTOCOL_VIOLATION, "insufficient data left in Bind message");
+      throw createTruncationError();
     }
+  }
+
+  /**
+   * Throws 08P01 unless the counts and lengths in {@code bytes} end exactly at its end. It copies
+   * no value, and leaves the meaning of formats and values to the engine.
+   */
+  public static void checkStructure(byte[] bytes) {
+    ByteBuf input = Unpooled.wrappedBuffer(bytes);
+    try {
+      input.skipBytes(Short.BYTES * input.readUnsignedShort());
+      for (int count = input.readUnsignedShort(); count > 0; count--) {
+        input.skipBytes(Math.max(0, WireFormat.readValueLength(input)));
+      }
+      input.skipBytes(Short.BYTES * input.readUnsignedShort());
+    } catch (IndexOutOfBoundsException exception) {
+      throw createTruncationError();
+    }
+    WireFormat.requireEnd(input);
+  }
+
+  private static SqlErrorException createTruncationError() {
+    return new SqlErrorException(
+        SqlError.PROTOCOL_VIOLATION, "insufficient data left in Bind message");
   }
 
   public byte[] encode() {

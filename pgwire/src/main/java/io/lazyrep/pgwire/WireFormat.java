@@ -81,13 +81,19 @@ public final class WireFormat {
     int count = input.readUnsignedShort();
     List<byte @Nullable []> values = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
-      int length = input.readInt();
-      if (length < -1 || length > input.readableBytes()) {
-        throw new SqlErrorException(SqlError.PROTOCOL_VIOLATION, "invalid value length " + length);
-      }
+      int length = readValueLength(input);
       values.add(length < 0 ? null : ByteBufUtil.getBytes(input.readSlice(length)));
     }
     return values;
+  }
+
+  /** Returns -1 for SQL NULL. Throws 08P01 unless {@code input} has the whole value. */
+  static int readValueLength(ByteBuf input) {
+    int length = input.readInt();
+    if (length < -1 || length > input.readableBytes()) {
+      throw new SqlErrorException(SqlError.PROTOCOL_VIOLATION, "invalid value length " + length);
+    }
+    return length;
   }
 
   /** Returns the bytes that {@code writer} writes. */

@@ -133,6 +133,8 @@ final class ExtendedProtocol {
       runner.checkNotFailed();
     }
     runner.checkRunnable(statement);
+    // All later code, here and on the replica, relies on it.
+    BindArguments.checkStructure(arguments);
     pipeline.checkRowAddresses(statement, arguments);
     Portal replaced = portals.add(name, portal);
     pipeline.getUndoLog().addBind(() -> portals.replace(name, replaced));
