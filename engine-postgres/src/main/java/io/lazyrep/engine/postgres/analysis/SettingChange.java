@@ -21,7 +21,7 @@ public record SettingChange(String name, boolean isLocal, boolean isReset, boole
       Map.of(
           "time zone", "timezone",
           "xml option", "xmloption",
-          "session authorization", "role",
+          "session authorization", "session_authorization",
           "names", "client_encoding",
           "schema", "search_path",
           "all", ALL);
@@ -55,8 +55,11 @@ public record SettingChange(String name, boolean isLocal, boolean isReset, boole
       index++;
     }
     String value = getWord(tokens, index);
+    String parameter =
+        special != null ? special : SPECIAL_NAMES.getOrDefault(firstWord, foldCase(name));
     return new SettingChange(
-        special != null ? special : SPECIAL_NAMES.getOrDefault(firstWord, foldCase(name)),
+        // Only the login is a valid value, so its effect is to end the role, with the same scope.
+        parameter.equals("session_authorization") ? "role" : parameter,
         isLocal,
         tokens.get(start).isWord("reset")
             || index >= tokens.size()

@@ -101,7 +101,13 @@ RETURN CASE
          WHEN new_value IS NULL THEN current_setting(setting_name)
          ELSE lazyrep_set_config(
            setting_name, regexp_replace(new_value, '^read uncommitted$', 'read committed', 'i'), true) END
-  WHEN lazyrep_set_config(setting_name, new_value, is_local) IS NOT NULL THEN
+  WHEN lazyrep_set_config(setting_name, new_value, is_local) IS NULL THEN NULL
+  -- Only the login is a valid value, so its effect is to end the role, with the same scope.
+  WHEN lower(setting_name) = 'session_authorization' THEN
+    CASE WHEN lazyrep_record_setting(CASE WHEN new_value IS NULL THEN lazyrep_report_reset('role') ELSE 'role' END,
+                                     coalesce(is_local, false), new_value IS NULL) IS NOT NULL
+         THEN current_setting(setting_name) END
+  ELSE
     lazyrep_record_setting(
       CASE WHEN new_value IS NULL THEN lazyrep_report_reset(setting_name) ELSE setting_name END,
       coalesce(is_local, false), new_value IS NULL)
