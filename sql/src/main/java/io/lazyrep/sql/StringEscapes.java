@@ -1,6 +1,8 @@
 package io.lazyrep.sql;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -17,6 +19,9 @@ final class StringEscapes {
   /** A format whose argument matches the escape character. */
   private static final String UNICODE_ESCAPE =
       "%1$s(?:(\\p{XDigit}{4}(?:%1$s[dD][c-fC-F]\\p{XDigit}{2})?|\\+(?:0\\p{XDigit}|10)\\p{XDigit}{4})|%1$s)";
+
+  /** By the escape character. A text can have a million such strings. */
+  private static final Map<String, Pattern> UNICODE_PATTERNS = new ConcurrentHashMap<>();
 
   private static final Pattern HEX_DIGITS = Pattern.compile("\\p{XDigit}+");
 
@@ -47,7 +52,9 @@ final class StringEscapes {
 
   static String decodeUnicode(String body, char escape) {
     String escapeText = String.valueOf(escape);
-    return Pattern.compile(UNICODE_ESCAPE.formatted(Pattern.quote(escapeText)))
+    return UNICODE_PATTERNS
+        .computeIfAbsent(
+            escapeText, text -> Pattern.compile(UNICODE_ESCAPE.formatted(Pattern.quote(text))))
         .matcher(body)
         .replaceAll(
             match ->

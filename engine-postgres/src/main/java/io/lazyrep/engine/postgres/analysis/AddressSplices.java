@@ -2,12 +2,15 @@ package io.lazyrep.engine.postgres.analysis;
 
 import io.lazyrep.sql.Token;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the values that code splices into a comparison with {@code ctid} in dynamic SQL. Such a
@@ -54,20 +57,32 @@ final class AddressSplices {
 
   private final String text;
   private final List<Token> tokens;
+  private final ScanBudget budget;
+  private @Nullable Set<String> addressNames;
 
-  private AddressSplices(String text, List<Token> tokens) {
+  private AddressSplices(String text, List<Token> tokens, ScanBudget budget) {
     this.text = text;
-    this.tokens = tokens;
+    this.tokens = budget.meterTokens(tokens);
+    this.budget = budget;
   }
 
-  /** Whether the string at {@code index} gets a value that need not be a selected {@code ctid}. */
-  static boolean hasForeignValue(String text, List<Token> tokens, int index) {
-    if (!tokens.get(index).value().toLowerCase(Locale.ROOT).contains("ctid")
-        || isRoutineBody(tokens, index)) {
-      return false;
-    }
-    AddressSplices splices = new AddressSplices(text, tokens);
-    return !splices.listValues(index).stream().allMatch(splices::isAddress);
+  /**
+   * Whether a string among {@code tokens} gets a value that need not be a selected {@code ctid}.
+   * Past {@code budget}, that holds for each string with that name.
+   */
+  static boolean hasForeignValue(String text, List<Token> tokens, ScanBudget budget) {
+    AddressSplices splices = new AddressSplices(text, tokens, budget);
+    return IntStream.range(0, tokens.size())
+        .filter(index -> namesAddress(tokens.get(index)) && !isRoutineBody(tokens, index))
+        .anyMatch(
+            index ->
+                budget.runScan(
+                    () -> !splices.listValues(index).stream().allMatch(splices::isAddress), true));
+  }
+
+  private static boolean namesAddress(Token token) {
+    return token.type() == Token.Type.STRING
+        && token.value().toLowerCase(Locale.ROOT).contains("ctid");
   }
 
   /** The caller reads a body as code of its own. */
@@ -82,7 +97,7 @@ final class AddressSplices {
 
   /** An empty expression stands for a value that was not found. */
   private List<List<Token>> listValues(int index) {
-    String template = tokens.get(index).value();
+    CharSequence template = budget.meterText(tokens.get(index).value());
     List<List<Token>> values = new ArrayList<>();
     for (Matcher value = FORMATTED_VALUE.matcher(template); value.find(); ) {
       int offset = value.start(value.group("after") != null ? "after" : "before");
@@ -104,7 +119,7 @@ final class AddressSplices {
   }
 
   /** Returns the number of the argument of the placeholder at {@code offset}, from 1. */
-  private static int findArgumentNumber(String template, int offset) {
+  private static int findArgumentNumber(CharSequence template, int offset) {
     int number = 0;
     for (Matcher placeholder = ANY_PLACEHOLDER.matcher(template);
         placeholder.find() && placeholder.start() <= offset; ) {
@@ -166,13 +181,18 @@ final class AddressSplices {
               && OPERAND_ENDS.contains(token.value()))) {
         break;
       }
-      operand.add(step > 0 ? operand.size() : 0, token);
+      operand.add(token);
+    }
+    if (step < 0) {
+      Collections.reverse(operand);
     }
     return operand;
   }
 
   private boolean isAddress(List<Token> expression) {
-    Set<String> addressNames = listAddressNames();
+    if (addressNames == null) {
+      addressNames = listAddressNames();
+    }
     boolean hasAddress = false;
     for (int index = 0; index < expression.size(); index++) {
       Token token = expression.get(index);
@@ -194,7 +214,7 @@ final class AddressSplices {
 
   private Set<String> listAddressNames() {
     Set<String> names = new HashSet<>(Set.of("ctid"));
-    for (Matcher name = ADDRESS_NAME.matcher(text); name.find(); ) {
+    for (Matcher name = ADDRESS_NAME.matcher(budget.meterText(text)); name.find(); ) {
       for (int group = 1; group <= name.groupCount(); group++) {
         if (name.group(group) != null) {
           names.add(name.group(group).toLowerCase(Locale.ROOT));

@@ -73,6 +73,11 @@ final class CodeWords {
   private static final Set<String> COMPARISONS = Set.of("=", "in");
   private static final Set<String> CONDITION_WORDS = Set.of("where", "on", "and", "or");
 
+  private static final List<ConstraintCommand> ANY_CONSTRAINT_COMMANDS =
+      List.of(
+          new ConstraintCommand(ConstraintCommand.UNKNOWN, true),
+          new ConstraintCommand(ConstraintCommand.UNKNOWN, false));
+
   private final Set<String> names = new HashSet<>();
   private final Set<String> settingNames = new HashSet<>(0);
   private final Set<ConstraintCommand> constraintCommands = new HashSet<>(0);
@@ -84,12 +89,14 @@ final class CodeWords {
   private CodeWords(List<String> texts, int depth) {
     this.depth = depth;
     int remainingCount = MAX_TOKEN_COUNT;
+    ScanBudget budget = new ScanBudget(texts.stream().mapToLong(String::length).sum());
     for (String text : texts) {
       if (remainingCount > 0) {
         List<Token> tokens = SqlLexer.tokenize(text, remainingCount);
         remainingCount -= tokens.size();
+        addTrait(Trait.SPLICES_ADDRESS, AddressSplices.hasForeignValue(text, tokens, budget));
         for (int index = 0; index < tokens.size(); index++) {
-          addToken(text, tokens, index);
+          addToken(tokens, index, budget);
         }
       }
     }
@@ -136,7 +143,7 @@ final class CodeWords {
     return wordsOfStrings;
   }
 
-  private void addToken(String text, List<Token> tokens, int index) {
+  private void addToken(List<Token> tokens, int index, ScanBudget budget) {
     Token token = tokens.get(index);
     String previous = getValue(tokens, index - 1);
     String next = getValue(tokens, index + 1);
@@ -147,7 +154,6 @@ final class CodeWords {
             && LOCK_TIMEOUT_CONDITIONS.contains(token.value()));
     if (token.type() == Token.Type.STRING) {
       addTrait(Trait.MAKES_ADDRESS, RowAddresses.occursIn(token.value()));
-      addTrait(Trait.SPLICES_ADDRESS, AddressSplices.hasForeignValue(text, tokens, index));
       if (previous.equals("(") && getValue(tokens, index - 2).equals("current_setting")) {
         settingNames.add(token.value().toLowerCase(Locale.ROOT));
       }
@@ -167,7 +173,9 @@ final class CodeWords {
           } else if (!next.equals("function") && !next.equals("procedure")) {
             traits.add(Trait.HAS_DYNAMIC_SQL);
             // As the first word, it runs a prepared statement.
-            addTrait(Trait.EXECUTES_DATA, index > 0 && DynamicTexts.dependsOnData(tokens, index));
+            addTrait(
+                Trait.EXECUTES_DATA,
+                index > 0 && DynamicTexts.dependsOnData(tokens, index, budget));
           }
         }
         // In a string, the words can be data. The trace reports them if they run.
@@ -219,7 +227,10 @@ final class CodeWords {
         case "locked" -> addTrait(Trait.OBSERVES_LOCKS, previous.equals("skip"));
         case "constraints" -> {
           if (previous.equals("set")) {
-            constraintCommands.addAll(ConstraintCommand.parse(tokens, index));
+            constraintCommands.addAll(
+                budget.runScan(
+                    () -> ConstraintCommand.parse(budget.meterTokens(tokens), index),
+                    ANY_CONSTRAINT_COMMANDS));
           }
         }
         case "immediate" -> traits.add(Trait.NAMES_IMMEDIATE_MODE);

@@ -31,23 +31,29 @@ final class DynamicTexts {
   private static final Set<String> TARGET_WORDS = Set.of("into", "strict", "for", "foreach");
 
   private final List<Token> tokens;
+  private final ScanBudget budget;
   private final Set<String> visitedVariables = new HashSet<>();
 
-  private DynamicTexts(List<Token> tokens) {
-    this.tokens = tokens;
+  private DynamicTexts(List<Token> tokens, ScanBudget budget) {
+    this.tokens = budget.meterTokens(tokens);
+    this.budget = budget;
   }
 
-  /** Whether data can supply a condition of the {@code EXECUTE} at {@code index}. */
-  static boolean dependsOnData(List<Token> tokens, int index) {
-    DynamicTexts texts = new DynamicTexts(tokens);
-    return !texts.isKnown(texts.readExpression(index + 1));
+  /**
+   * Whether data can supply a condition of the {@code EXECUTE} at {@code index}. True past {@code
+   * budget}.
+   */
+  static boolean dependsOnData(List<Token> tokens, int index, ScanBudget budget) {
+    DynamicTexts texts = new DynamicTexts(tokens, budget);
+    return budget.runScan(() -> !texts.isKnown(texts.readExpression(index + 1)), true);
   }
 
   private boolean isKnown(List<Token> expression) {
-    if (isCall(expression, "concat")) {
-      return areKnown(splitOperands(getArguments(expression), ","));
-    }
-    return areKnown(splitOperands(expression, "|"));
+    List<List<Token>> operands =
+        isCall(expression, "concat")
+            ? splitOperands(getArguments(expression), ",")
+            : splitOperands(expression, "|");
+    return budget.runNested(() -> areKnown(operands));
   }
 
   private boolean areKnown(List<List<Token>> operands) {
@@ -56,7 +62,9 @@ final class DynamicTexts {
       if (!acceptsAnyValue && !isKnownOperand(operand)) {
         return false;
       }
-      acceptsAnyValue = isString(operand) && VALUE_POSITION.matcher(operand.get(0).value()).find();
+      acceptsAnyValue =
+          isString(operand)
+              && VALUE_POSITION.matcher(budget.meterText(operand.get(0).value())).find();
     }
     return !operands.isEmpty();
   }
@@ -64,7 +72,7 @@ final class DynamicTexts {
   private boolean isKnownOperand(List<Token> operand) {
     if (isString(operand)) {
       // The string can be a template of format.
-      String text = operand.get(0).value();
+      CharSequence text = budget.meterText(operand.get(0).value());
       return RAW_PLACEHOLDER
           .matcher(text)
           .results()

@@ -2,8 +2,10 @@ package io.lazyrep.engine.postgres.analysis;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
+import io.lazyrep.engine.postgres.connection.ExecutionErrors;
 import io.lazyrep.sql.StatementShape;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -157,7 +159,13 @@ public final class ProfileCache {
   }
 
   private Entry createEntry(Statement statement) {
-    StatementProfile profile = StatementProfile.of(statement);
+    StatementProfile profile;
+    try {
+      profile = StatementProfile.of(statement);
+    } catch (RuntimeException | StackOverflowError failure) {
+      // It is a function of the text alone, so its failure concerns only this statement.
+      throw new SqlErrorException(ExecutionErrors.convertFailure(failure));
+    }
     StatementShape shape = profile.shape();
     return new Entry(
         profile, shape == null ? new ShapeSpeed() : speeds.get(shape, key -> new ShapeSpeed()));

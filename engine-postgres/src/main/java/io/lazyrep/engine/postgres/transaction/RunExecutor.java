@@ -126,7 +126,22 @@ final class RunExecutor implements ReplyCollector.Listener {
     }
     savepoint =
         transaction.getProtocol().needsSavepoint() ? new RunSavepoint(writer, connection) : null;
-    writer.writeOperations(transaction.getRun().operations(), transaction.getRun().entries());
+    Run run = transaction.getRun();
+    writeAndSend(() -> writer.writeOperations(run.operations(), run.entries()), wasCopying);
+  }
+
+  /**
+   * {@code write} interprets the client's texts and values, and changes only the state of this
+   * transaction and its backend. So its failure ends those two, and not the node.
+   */
+  private void writeAndSend(Runnable write, boolean wasCopying) {
+    try {
+      write.run();
+    } catch (RuntimeException | StackOverflowError failure) {
+      backend.isRetired = true;
+      transaction.abortWith(ExecutionErrors.convertFailure(failure));
+      return;
+    }
     sendRequests(wasCopying);
   }
 
@@ -134,11 +149,7 @@ final class RunExecutor implements ReplyCollector.Listener {
 
     if (writer.isPaused()) {
       sendSync(
-          transaction.getRun().operations().size() - 1,
-          () -> {
-            writer.resume();
-            sendRequests(false);
-          });
+          transaction.getRun().operations().size() - 1, () -> writeAndSend(writer::resume, false));
     } else if (!writer.isCopying()) {
       endSegment();
     } else if (wasCopying && !replies.awaitsCopyStart()) {
