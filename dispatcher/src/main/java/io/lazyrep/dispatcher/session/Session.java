@@ -146,29 +146,32 @@ final class Session implements Pipeline.Owner {
     login = server.logins.enqueue(context.getGuard().wrapCallback(this::reportParameters));
   }
 
-  /** Has an engine validate the startup parameters and report the initial ones. */
+  /**
+   * Has an engine validate the startup parameters and report the initial ones. This must be the
+   * session's first transaction and have no statement, because its variables become the defaults.
+   */
   private void reportParameters() {
     isAdmitted = true;
-    if (replication == null) {
-      completeStartup();
-    } else {
-      replication.checkPrivilege(this::completeStartup);
-    }
-  }
-
-  private void completeStartup() {
     pipeline.forward(new Operation.ReportParameters(), null);
     pipeline.commit(
         () -> {
-          hasStarted = true;
-          Optional.ofNullable(login).ifPresent(LoginQueue.Login::onStarted);
-          server.sessions.put(cancelKey.processId(), monitor);
           context.adoptDefaults();
-          context.getParameters().writeChanges(output.getBuffer());
-          BackendMessages.writeBackendKeyData(
-              output.getBuffer(), cancelKey.processId(), cancelKey.secret());
-          writeReadyForQuery();
+          if (replication == null) {
+            completeStartup();
+          } else {
+            replication.checkPrivilege(() -> pipeline.commit(this::completeStartup));
+          }
         });
+  }
+
+  private void completeStartup() {
+    hasStarted = true;
+    Optional.ofNullable(login).ifPresent(LoginQueue.Login::onStarted);
+    server.sessions.put(cancelKey.processId(), monitor);
+    context.getParameters().writeChanges(output.getBuffer());
+    BackendMessages.writeBackendKeyData(
+        output.getBuffer(), cancelKey.processId(), cancelKey.secret());
+    writeReadyForQuery();
   }
 
   /** Throws a SqlErrorException if the connection must end. */
