@@ -64,6 +64,7 @@ final class LogDecoder {
       // The consumer gets the earlier versions even if this one ends the stream.
       writer.flush();
       schema.beginSchemaChange(writeset.version());
+      writer.invalidateDescriptions();
     }
     TransactionDecoder transaction = new TransactionDecoder(schema, writer);
     LargeRecord record = LargeRecord.decode(writeset.changes());

@@ -70,6 +70,14 @@ final class StreamWriter {
     lsnIndex = 0;
   }
 
+  /**
+   * Follows a change of the schema. A description also tells a consumer to read what it omits from
+   * the catalog again, such as nullability, defaults and the labels of enums.
+   */
+  void invalidateDescriptions() {
+    describedTables.clear();
+  }
+
   void addRow(RowChange change, PublishedTable table, RowImage row) throws InterruptedException {
     long lsn = Lsn.ofChange(lsnVersion, lsnIndex++);
     if (tryBeginChange(lsn)) {

@@ -32,6 +32,7 @@ final class TransactionDecoder {
     for (Step step : steps) {
       if (step instanceof Step.Ddl) {
         ddlCount++;
+        writer.invalidateDescriptions();
       } else if (step instanceof Step.AgentStatement statement) {
         isCopying =
             statement.sql().startsWith(COPY_START)
