@@ -68,7 +68,9 @@ final class VerifyCommand implements Callable<Integer> {
     Polling.waitForAll(REBUILD_REPLY_TIMEOUT, List.of(response));
     System.out.println(
         Polling.takeResult(response).isPresent()
-            ? replicaId + " is out of service and is being rebuilt; 'status' shows its progress"
+            ? replicaId
+                + " is out of service and is being rebuilt; 'status' shows its progress."
+                + " It keeps its old data in other-history-* in its data directory, until you delete that."
             : replicaId + " did not answer the request to rebuild; stop it, or run verify again");
   }
 }

@@ -32,7 +32,7 @@ final class AdminConnection implements LinkHandler<ReplicaAdminRequest, ReplicaA
       holds.add(agent.holdApply(request.table()));
       link.send(new ReplicaAdminResponse.Accepted());
     } else if (message instanceof ReplicaAdminRequest.Rebuild request) {
-      agent.requestRebuild(new RebuildCause(request.reason(), RebuildCause.Kind.DAMAGED));
+      agent.requestRebuild(RebuildCause.ofOutvotedData(request.reason()));
       link.send(new ReplicaAdminResponse.Accepted());
     } else if (message instanceof ReplicaAdminRequest.ReadApplyState) {
       agent.recordObservation();

@@ -140,7 +140,7 @@ public final class ImageService {
       } else if (request instanceof ImageRequest.Close close) {
         closeImage(close.imageId());
       } else if (request instanceof ImageRequest.Rebuild rebuild) {
-        agent.requestRebuild(new RebuildCause(rebuild.reason(), RebuildCause.Kind.DAMAGED));
+        agent.requestRebuild(RebuildCause.ofOutvotedData(rebuild.reason()));
       }
       return CompletableFuture.completedFuture(new ImageResponse.Done());
     }

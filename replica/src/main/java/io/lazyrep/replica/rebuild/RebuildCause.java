@@ -8,7 +8,17 @@ public record RebuildCause(String reason, Kind kind) {
     DAMAGED,
     /** The log has been truncated past the data, so an empty database would not do. */
     TRUNCATED,
-    /** The data may hold commits that the log lacks, so it is set aside for the operator. */
+    /**
+     * The data may hold commits that its replacement lacks, so it is set aside for the operator.
+     */
     OTHER_HISTORY
+  }
+
+  /**
+   * The cause for a replica that differs from a majority. That majority can consist of copies of
+   * one damaged replica, and would also confirm the replacement.
+   */
+  public static RebuildCause ofOutvotedData(String reason) {
+    return new RebuildCause(reason, Kind.OTHER_HISTORY);
   }
 }

@@ -2,6 +2,7 @@ package io.lazyrep.replica.rebuild;
 
 import io.lazyrep.core.backup.ImageDirectory;
 import io.lazyrep.core.backup.ImageManifest;
+import io.lazyrep.core.backup.ImageTransferException;
 import io.lazyrep.core.storage.CorruptFileException;
 import io.lazyrep.core.storage.RecordFiles;
 import io.lazyrep.core.writeset.LogPosition;
@@ -23,6 +24,8 @@ final class RebuildFiles {
 
   /** PostgreSQL needs a few WAL segments of 16 MiB. */
   private static final long FULL_DISK_BYTES = 64 << 20;
+
+  private static final String KEPT_DATA_PREFIX = "other-history-";
 
   private final Path engineDirectory;
   private final Path causeFile;
@@ -87,9 +90,15 @@ final class RebuildFiles {
         .filter(image -> Files.exists(image.getFilesDirectory()));
   }
 
-  /** The old data stays until the copy is complete, unless the disk cannot hold both. */
+  /**
+   * The old data stays until the copy is complete, unless the disk cannot hold both. If that data
+   * must be kept, the copy does not start until the operator has made room.
+   */
   ImageDirectory createImage(ImageManifest manifest, RebuildCause cause) throws IOException {
     Optional<ImageDirectory> partial = openImage();
+    if (partial.isEmpty() && cause.kind() == RebuildCause.Kind.OTHER_HISTORY) {
+      requireSpaceBesideOldData(manifest, cause);
+    }
     ImageDirectory image =
         partial.isPresent()
             ? partial.get().recycle(imageDirectory, manifest)
@@ -98,6 +107,19 @@ final class RebuildFiles {
       removeOldData(cause);
     }
     return image;
+  }
+
+  private void requireSpaceBesideOldData(ImageManifest manifest, RebuildCause cause)
+      throws IOException {
+    Path directory = causeFile.toAbsolutePath().resolveSibling(".").normalize();
+    long missingBytes =
+        manifest.getSizeBytes() + FULL_DISK_BYTES - Files.getFileStore(directory).getUsableSpace();
+    if (missingBytes > 0) {
+      removeOldData(cause);
+      throw new ImageTransferException(
+          "the copy needs %d MB more disk space; move or delete the old data in %s*"
+              .formatted((missingBytes >> 20) + 1, directory.resolve(KEPT_DATA_PREFIX)));
+    }
   }
 
   /** Makes {@code image}, or else an empty directory, the engine's, and ends the rebuild. */
@@ -113,7 +135,7 @@ final class RebuildFiles {
 
   private void removeOldData(RebuildCause cause) throws IOException {
     if (cause.kind() == RebuildCause.Kind.OTHER_HISTORY && Files.exists(engineDirectory)) {
-      Path kept = Files.createTempDirectory(causeFile.resolveSibling("."), "other-history-");
+      Path kept = Files.createTempDirectory(causeFile.resolveSibling("."), KEPT_DATA_PREFIX);
       RecordFiles.moveDurably(engineDirectory, kept.resolve(engineDirectory.getFileName()));
       LOG.warn("the old data is in {}; delete it once it is not needed", kept);
     }

@@ -91,7 +91,7 @@ final class KeyRangeScan {
       BackendConnection connection, @Nullable String startKey, int rowCount) {
     int halfCount = (rowCount + 1) / 2;
     CompletableFuture<@Nullable String> endKey =
-        runQuery(connection, key.selectEndKey(startKey, rowCount), rowCount)
+        runQuery(connection, key.selectEndKey(startKey, rowCount), rowCount, true)
             .thenApply(ScanStep::value);
     return replaceAfterTimeout(
         endKey,
@@ -107,7 +107,7 @@ final class KeyRangeScan {
   private CompletableFuture<RowSum> sumRows(
       BackendConnection connection, @Nullable String startKey, int rowCount) {
     return replaceAfterTimeout(
-        runQuery(connection, key.selectRowSum(startKey, rowCount), rowCount)
+        runQuery(connection, key.selectRowSum(startKey, rowCount), rowCount, false)
             .thenApply(RowSum::parse),
         () -> sumHalves(connection, startKey, rowCount));
   }
@@ -127,10 +127,11 @@ final class KeyRangeScan {
 
   /** One row may take any time. */
   private CompletableFuture<ScanStep> runQuery(
-      BackendConnection connection, String query, int rowCount) {
+      BackendConnection connection, String query, int rowCount, boolean allowsIndexOnlyScan) {
     return rangeRows > 1 && isOverdue.getAsBoolean()
         ? CompletableFuture.failedFuture(new TimeoutException())
-        : ScanStep.runQuery(connection, key.table(), query, ScanStep.SAVEPOINT, rowCount > 1);
+        : ScanStep.runQuery(
+            connection, key.table(), query, ScanStep.SAVEPOINT, rowCount > 1, allowsIndexOnlyScan);
   }
 
   private static <T extends @Nullable Object> CompletableFuture<T> replaceAfterTimeout(

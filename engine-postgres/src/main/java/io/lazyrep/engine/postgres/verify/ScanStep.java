@@ -55,10 +55,21 @@ record ScanStep(@Nullable String value, boolean wasFast, long pageCount, long si
       String query,
       String savepoint,
       boolean hasTimeout) {
+    return runQuery(connection, table, query, savepoint, hasTimeout, false);
+  }
+
+  /** An index-only scan also returns rows that the heap has lost, so no checksum may allow one. */
+  static CompletableFuture<ScanStep> runQuery(
+      BackendConnection connection,
+      Table table,
+      String query,
+      String savepoint,
+      boolean hasTimeout,
+      boolean allowsIndexOnlyScan) {
     // A timeout can also fail the previous rollback.
     connection.executeScript(
-        "ROLLBACK TO %s; SET LOCAL lock_timeout = %d; SET LOCAL statement_timeout = %d"
-            .formatted(savepoint, TIMEOUT_MS, hasTimeout ? TIMEOUT_MS : 0));
+        "ROLLBACK TO %s; SET LOCAL enable_indexonlyscan = %b; SET LOCAL lock_timeout = %d; SET LOCAL statement_timeout = %d"
+            .formatted(savepoint, allowsIndexOnlyScan, TIMEOUT_MS, hasTimeout ? TIMEOUT_MS : 0));
     var rows =
         connection.enqueueUncached(
             RUN_STEP,
