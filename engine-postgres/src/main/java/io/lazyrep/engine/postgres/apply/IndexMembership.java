@@ -3,6 +3,7 @@ package io.lazyrep.engine.postgres.apply;
 import io.lazyrep.core.writeset.ChangeGroup;
 import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.catalog.TableKeys.KeyDefinition;
+import io.lazyrep.engine.postgres.changes.Step;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +18,16 @@ public final class IndexMembership {
    * @param table the table before the change
    * @param changedTable the table after the change
    * @param newKey the conflict key that the change adds to it, if any
+   * @param buildSettings those for rows that were captured without their own, because their table
+   *     had no index that depends on them
    */
   public record Terms(
       String changeId,
       ChangeGroup group,
       Table table,
       Table changedTable,
-      @Nullable KeyDefinition newKey) {
+      @Nullable KeyDefinition newKey,
+      Step.IndexSettings buildSettings) {
     /** Whether no other schema change has given {@code current} other keys or another identity. */
     public boolean appliesTo(@Nullable Table current) {
       return current != null
@@ -38,7 +42,12 @@ public final class IndexMembership {
   private long maxSnapshotVersion = Long.MAX_VALUE;
 
   /** Has no effect if the change gives the table's rows another identity. */
-  public void prepare(String changeId, String token, Table table, Table changedTable) {
+  public void prepare(
+      String changeId,
+      String token,
+      Table table,
+      Table changedTable,
+      Step.IndexSettings buildSettings) {
     if (table.identity().equals(changedTable.identity())) {
       List<Long> seeds = table.keys().constraintKeys().stream().map(KeyDefinition::seed).toList();
       terms =
@@ -50,7 +59,8 @@ public final class IndexMembership {
               changedTable.keys().constraintKeys().stream()
                   .filter(key -> !seeds.contains(key.seed()))
                   .findAny()
-                  .orElse(null));
+                  .orElse(null),
+              buildSettings);
     }
   }
 

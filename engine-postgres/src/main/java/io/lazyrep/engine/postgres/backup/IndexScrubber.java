@@ -6,19 +6,15 @@ import io.lazyrep.core.storage.DiskQueue;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.connection.Row;
-import io.lazyrep.engine.postgres.schema.SessionSettings;
 import io.lazyrep.engine.postgres.server.ControlFile;
 import io.lazyrep.engine.postgres.server.PostgresServer;
 import io.lazyrep.replica.engine.EngineCorruptionException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -94,7 +90,7 @@ public final class IndexScrubber {
       return CompletableFuture.completedFuture(null);
     }
     return connector.useSuperuserConnection(
-        SessionSettings.createAgentSettings(),
+        RestoredIndexes.createSettings(),
         connection ->
             connection
                 .query(LIST_INDEXES)
@@ -102,9 +98,12 @@ public final class IndexScrubber {
                     indexes ->
                         indexes.rows().stream()
                             .filter(index -> corruptPaths.contains(index.getString(0)))
-                            .map(index -> List.of(index.getString(1)))
-                            .collect(Collectors.toCollection(HashSet::new)))
-                .thenCompose(names -> RestoredIndexes.runWorker(connection, names)));
+                            .map(index -> index.getString(1))
+                            .toList())
+                .thenCompose(
+                    names ->
+                        Futures.forEachInOrder(
+                            names, name -> RestoredIndexes.rebuildIndex(connection, name))));
   }
 
   private void scanIndexes() {

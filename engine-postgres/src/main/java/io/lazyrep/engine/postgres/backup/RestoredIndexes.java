@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -23,7 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Rebuilds the indexes of a restored base backup. If a disk of its source has lost a write, the
- * backup has an older index page with a valid checksum.
+ * backup has an older index page with a valid checksum. index-builds.sql selects the settings, and
+ * keeps an intact index whose keys depend on the time zone.
  */
 public final class RestoredIndexes {
   private static final Logger LOG = LoggerFactory.getLogger(RestoredIndexes.class);
@@ -97,29 +99,36 @@ public final class RestoredIndexes {
             .values());
   }
 
+  /** Takes those of {@code tables} that no other worker has taken. */
+  private static CompletableFuture<Void> runWorker(
+      BackendConnection connection, Set<List<String>> tables) {
+    return Futures.forEachInOrder(
+        List.copyOf(tables),
+        table ->
+            tables.remove(table)
+                ? Futures.forEachInOrder(table, name -> runBuild(connection, "restore_index", name))
+                : CompletableFuture.completedFuture(null));
+  }
+
   /**
-   * Takes those of {@code tables} that no other worker has taken. The functions of an index run as
-   * its table's owner, and can use unqualified names.
+   * Rebuilds an index that is known to be damaged, on a connection with {@link #createSettings}.
    */
-  static CompletableFuture<Void> runWorker(BackendConnection connection, Set<List<String>> tables) {
-    return connection
-        .executeScript(
-            "SET search_path = public, pg_temp; SET maintenance_work_mem = '256MB';"
-                + " SET max_parallel_maintenance_workers = 7")
-        .thenCompose(
-            set ->
-                Futures.forEachInOrder(
-                    List.copyOf(tables),
-                    table ->
-                        tables.remove(table)
-                            ? Futures.forEachInOrder(table, name -> rebuildIndex(connection, name))
-                            : CompletableFuture.completedFuture(null)));
+  static CompletableFuture<?> rebuildIndex(BackendConnection connection, String name) {
+    return runBuild(connection, "rebuild_index", name);
+  }
+
+  static Map<String, String> createSettings() {
+    Map<String, String> settings = SessionSettings.createAgentSettings();
+    settings.put("maintenance_work_mem", "256MB");
+    settings.put("max_parallel_maintenance_workers", "7");
+    return settings;
   }
 
   /** A function that fails now must not make the backup unusable, so its index stays as it is. */
-  private static CompletableFuture<?> rebuildIndex(BackendConnection connection, String name) {
+  private static CompletableFuture<?> runBuild(
+      BackendConnection connection, String functionName, String name) {
     return connection
-        .executeScript("REINDEX INDEX " + name)
+        .query("SELECT lazyrep_internal.%s($1::text::regclass::oid)".formatted(functionName), name)
         .handle(
             (result, failure) -> {
               if (failure == null) {
@@ -127,6 +136,7 @@ public final class RestoredIndexes {
               }
               if (Futures.unwrap(failure) instanceof PostgresException error
                   && !error.isConnectionFailure()
+                  && !error.isFileAccessFailure()
                   && !TRANSIENT_ERROR_CLASSES.contains(error.getSqlState().substring(0, 2))) {
                 LOG.warn(
                     "index {} is kept as in the backup, because REINDEX fails: {}",
@@ -140,6 +150,6 @@ public final class RestoredIndexes {
 
   private <T> CompletableFuture<T> useConnection(
       Function<BackendConnection, CompletableFuture<T>> action) {
-    return connector.useSuperuserConnection(SessionSettings.createAgentSettings(), action);
+    return connector.useSuperuserConnection(createSettings(), action);
   }
 }

@@ -16,7 +16,9 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Makes one writeset valid both before and after the commits of the running index changes. */
@@ -66,8 +68,13 @@ final class GroupMember {
     if (groups.isEmpty()) {
       return CompletableFuture.completedFuture(writeset);
     }
-    boolean addsKeys = groups.stream().anyMatch(terms -> terms.newKey() != null);
-    boolean needsSteps = addsKeys || writeset.changesSchema();
+    boolean changesSteps =
+        groups.stream()
+            .anyMatch(
+                terms ->
+                    terms.newKey() != null
+                        || !terms.buildSettings().equals(Step.IndexSettings.NONE));
+    boolean needsSteps = changesSteps || writeset.changesSchema();
     if (needsSteps && writeset.changes().length > Changes.MAX_INLINE_BYTES) {
       // Decoding it would block the event loop. It conflicts with the commits instead.
       return CompletableFuture.completedFuture(writeset);
@@ -85,7 +92,7 @@ final class GroupMember {
                     writeset.dependsOnSchema(),
                     accesses,
                     writeset.notifications(),
-                    addsKeys ? new Changes(steps).encode() : writeset.changes()));
+                    changesSteps ? new Changes(steps).encode() : writeset.changes()));
   }
 
   private CompletableFuture<?> joinGroup(
@@ -106,23 +113,18 @@ final class GroupMember {
       return CompletableFuture.completedFuture(null);
     }
     accesses.add(terms.group().toAccess());
+    if (access.mode() != TableAccess.Mode.WRITE) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Map<Step.IndexSettings, List<byte[]>> imagesBySettings = adaptSteps(terms, steps);
     KeyDefinition key = terms.newKey();
-    if (access.mode() != TableAccess.Mode.WRITE || (key == null && !mayAddScopeKeys(terms))) {
-      return CompletableFuture.completedFuture(null);
-    } else if (key == null) {
-      accesses.set(accesses.indexOf(access), widenScopes(access, access.exclusiveKeys()));
-      return CompletableFuture.completedFuture(null);
-    }
-    List<byte[]> images = new ArrayList<>();
-    for (int index = 0; index < steps.size(); index++) {
-      if (steps.get(index) instanceof Step.Rows rows
-          && rows.table().equals(terms.changedTable().name())) {
-        images.addAll(rows.updated());
-        images.addAll(rows.inserted());
-        steps.set(index, UpdateSplitter.splitUpdates(rows));
+    if (key == null) {
+      if (mayAddScopeKeys(terms)) {
+        accesses.set(accesses.indexOf(access), widenScopes(access, access.exclusiveKeys()));
       }
+      return CompletableFuture.completedFuture(null);
     }
-    return computeKeys(terms.changedTable(), key, images, context)
+    return computeKeys(terms.changedTable(), key, imagesBySettings, context)
         .thenAccept(
             keys -> {
               keys.addAll(new LongOpenHashSet(access.exclusiveKeys()));
@@ -149,6 +151,35 @@ final class GroupMember {
         access.sharedKeys());
   }
 
+  /**
+   * Makes the table's steps valid for the new index, and returns their new images by the settings
+   * of their index entries.
+   */
+  private static Map<Step.IndexSettings, List<byte[]>> adaptSteps(Terms terms, List<Step> steps) {
+    Map<Step.IndexSettings, List<byte[]>> imagesBySettings = new LinkedHashMap<>();
+    List<Step> originalSteps = List.copyOf(steps);
+    steps.clear();
+    Step.IndexSettings settings = Step.IndexSettings.NONE;
+    for (Step step : originalSteps) {
+      if (step instanceof Step.Rows rows && rows.table().equals(terms.changedTable().name())) {
+        boolean hasOwnSettings = !settings.equals(Step.IndexSettings.NONE);
+        List<byte[]> images =
+            imagesBySettings.computeIfAbsent(
+                hasOwnSettings ? settings : terms.buildSettings(), absent -> new ArrayList<>());
+        images.addAll(rows.updated());
+        images.addAll(rows.inserted());
+        IndexSettingsHistory.writeSteps(
+            hasOwnSettings ? Step.IndexSettings.NONE : terms.buildSettings(),
+            terms.newKey() == null ? rows : (Step.Rows) UpdateSplitter.splitUpdates(rows),
+            steps::add);
+      } else {
+        settings = step instanceof Step.IndexSettings next ? next : settings;
+        steps.add(step);
+      }
+    }
+    return imagesBySettings;
+  }
+
   /** A client could also call {@code commit_index_change} beside other statements. */
   private static boolean isCommitOf(Terms terms, List<Step> steps) {
     String argument = "_index('" + terms.changeId() + "',";
@@ -164,17 +195,29 @@ final class GroupMember {
   }
 
   private static CompletableFuture<LongOpenHashSet> computeKeys(
-      Table table, KeyDefinition key, List<byte[]> images, CaptureContext context) {
+      Table table,
+      KeyDefinition key,
+      Map<Step.IndexSettings, List<byte[]>> imagesBySettings,
+      CaptureContext context) {
     IdentityHashMap<byte[], RowImage> records = new IdentityHashMap<>();
     CompletableFuture<Void> derived = CompletableFuture.completedFuture(null);
     if (table.keys().derivation() == null) {
-      images.forEach(image -> records.put(image, RowImage.parseBinary(ByteBuffer.wrap(image))));
+      imagesBySettings.values().stream()
+          .flatMap(List::stream)
+          .forEach(image -> records.put(image, RowImage.parseBinary(ByteBuffer.wrap(image))));
     } else {
       derived =
-          context
-              .keyDeriver()
-              .deriveKeyRecords(
-                  context.applier().getCatalog(), table, images, Step.IndexSettings.NONE, records);
+          Futures.forEachInOrder(
+              List.copyOf(imagesBySettings.entrySet()),
+              images ->
+                  context
+                      .keyDeriver()
+                      .deriveKeyRecords(
+                          context.applier().getCatalog(),
+                          table,
+                          images.getValue(),
+                          images.getKey(),
+                          records));
     }
     return derived.thenApply(
         done -> {

@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** An ErrorResponse of the server, or the loss of a connection. */
 public final class PostgresException extends RuntimeException {
@@ -14,6 +15,9 @@ public final class PostgresException extends RuntimeException {
   private static final String CONNECTION_FAILURE = "08006";
   private static final Set<String> INDEX_PAGE_CHECKS =
       Set.of("_bt_checkpage", "_bt_getmeta", "_hash_checkpage", "gistcheckpage");
+
+  private static final Pattern FILE_ACCESS_MESSAGE =
+      Pattern.compile("could not [^\"]*(file|directory)\\b.*: ");
 
   private final transient ErrorFields fields;
 
@@ -72,6 +76,16 @@ public final class PostgresException extends RuntimeException {
   public boolean isCorruptPage() {
     return (getSqlState().equals("XX001") && getField('F').equals("bufmgr.c"))
         || (getSqlState().equals("XX002") && INDEX_PAGE_CHECKS.contains(getField('R')));
+  }
+
+  /**
+   * Whether a system call on a file has failed with an errno for which the server has no SQLSTATE
+   * of class 53 or 58, such as EDQUOT or EROFS. Its {@code lc_messages} is {@code C}.
+   */
+  public boolean isFileAccessFailure() {
+    return Set.of("XX000", "42501", "42809").contains(getSqlState())
+        && !getField('R').equals("exec_stmt_raise")
+        && FILE_ACCESS_MESSAGE.matcher(getField('M')).lookingAt();
   }
 
   /** Whether the server's shared lock table had no room for a lock. */

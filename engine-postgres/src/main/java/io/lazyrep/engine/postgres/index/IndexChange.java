@@ -13,6 +13,7 @@ import io.lazyrep.engine.postgres.apply.Applier;
 import io.lazyrep.engine.postgres.apply.IndexMembership;
 import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.CatalogLoader;
+import io.lazyrep.engine.postgres.changes.Step;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.QueryResult;
@@ -42,7 +43,8 @@ final class IndexChange {
   private static final String REGISTER =
       """
       INSERT INTO lazyrep_internal.index_changes
-      VALUES ($1::text, $2::name, $3::oid, $4::name, $5::text, $6::boolean, $7::text, $8::int4, $9::int8)
+      VALUES ($1::text, $2::name, $3::oid, $4::name, $5::text, $6::boolean, $7::text, $8::int4, $9::int8,
+        $10::text::jsonb)
       RETURNING CASE WHEN runs_user_code THEN lazyrep_internal.invalidate_table(table_id) END
       """;
 
@@ -87,7 +89,7 @@ final class IndexChange {
     this.scheduler = scheduler;
     renumberer = new IndexRenumberer(backends, applier, scheduler);
     this.secret = secret;
-    plan = new IndexPlan(0, "", null, false, request.statement().text());
+    plan = new IndexPlan(0, "", null, false, null, request.statement().text());
   }
 
   /** Whether the pending index {@code indexName} may belong to this change. */
@@ -236,7 +238,8 @@ final class IndexChange {
                   plan.runsUserCode(),
                   state,
                   connection == null ? 0 : connection.getProcessId(),
-                  request.indexId());
+                  request.indexId(),
+                  plan.timeZone());
               return job.query("SELECT lazyrep_internal.mark_index_ids()");
             });
     return plan.runsUserCode() ? runAfter(registered, applier::reloadCatalog) : registered;
@@ -267,6 +270,10 @@ final class IndexChange {
   private CompletableFuture<Void> prepareMembership(BackendConnection job) {
     Catalog catalog = applier.getCatalog();
     job.enqueue("BEGIN");
+    CompletableFuture<QueryResult> timeZone =
+        job.enqueue(
+            "SELECT coalesce(lazyrep_internal.find_pending_time_zone($1::oid), '{}')::text",
+            plan.tableOid());
     return job.query(FORMAT_COMMIT, request.changeId())
         .thenCompose(
             result -> {
@@ -283,7 +290,8 @@ final class IndexChange {
                         + Long.toHexString(
                             Hashing.hash(0, plan.indexName() + "\0" + plan.definition())),
                     Objects.requireNonNull(catalog.findTable(plan.tableOid())),
-                    Objects.requireNonNull(changed.findTable(plan.tableOid()))));
+                    Objects.requireNonNull(changed.findTable(plan.tableOid())),
+                    new Step.IndexSettings(timeZone.join().getOnlyRow().getString(0))));
   }
 
   private CompletableFuture<?> awaitTransactions(String unrelatedTimeout) {

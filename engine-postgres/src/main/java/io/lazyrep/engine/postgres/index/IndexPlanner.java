@@ -29,7 +29,9 @@ final class IndexPlanner {
   private static final String PLAN_CREATION =
       """
       SELECT pg_catalog.convert_to(index_name, 'UTF8'), is_name_taken,
-        pg_catalog.convert_to(definition, 'UTF8'), runs_user_code, needs_ordinary_build
+        pg_catalog.convert_to(definition, 'UTF8'), runs_user_code, needs_ordinary_build,
+        pg_catalog.convert_to(lazyrep_internal.plan_index_time_zone(lazyrep_internal.unwrap_secret($1),
+          $2::pg_catalog.oid, $3::pg_catalog.name, lazyrep_internal.read_ddl_settings()), 'UTF8')
       FROM lazyrep_internal.plan_index_creation(lazyrep_internal.unwrap_secret($1), $2::pg_catalog.oid, $3::pg_catalog.name)
       """;
   private static final String PLAN_DROP =
@@ -74,7 +76,7 @@ final class IndexPlanner {
               result -> {
                 requireApplicable(!result.rows().isEmpty());
                 Row row = result.getOnlyRow();
-                return new IndexPlan(row.getLong(0), row.getString(1), null, false, null);
+                return new IndexPlan(row.getLong(0), row.getString(1), null, false, null, null);
               });
     }
     return connection
@@ -117,7 +119,8 @@ final class IndexPlanner {
                       tableOid,
                       row.getString(0),
                       row.getString(2),
-                      row.getBoolean(3),
+                      row.getBoolean(3) || !row.isNull(5),
+                      row.getNullableString(5),
                       formatCreation("CONCURRENTLY " + pendingName, statement.formatTarget(text))));
             });
   }

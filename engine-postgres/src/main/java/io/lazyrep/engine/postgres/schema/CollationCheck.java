@@ -7,7 +7,6 @@ import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.connection.Row;
 import io.lazyrep.replica.engine.EngineUnavailableException;
-import io.lazyrep.sql.SqlText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +17,12 @@ import java.util.stream.Collectors;
  * after a library upgrade, or a copy from a machine with other libraries. See also collations.sql.
  */
 public final class CollationCheck {
+  private static final String LIST_REBUILDS =
+      """
+      SELECT format('SELECT lazyrep_internal.rebuild_index(%L::oid)', indexrelid)
+      FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+      WHERE indrelid >= '16384' AND relkind = 'i' AND relpersistence <> 't' AND indisvalid""";
+
   private CollationCheck() {}
 
   /** Fails with {@link EngineUnavailableException} unless the database can be used. */
@@ -69,9 +74,14 @@ public final class CollationCheck {
                         + PostgresSettings.ACCEPT_COLLATION_VERSIONS.key());
               }
               List<String> statements = new ArrayList<>();
-              statements.add("REINDEX DATABASE " + SqlText.quoteIdentifier(cluster.database()));
-              changes.rows().forEach(row -> statements.add(row.getString(1)));
-              return Futures.forEachInOrder(statements, connection::executeScript);
+              return connection
+                  .query(LIST_REBUILDS)
+                  .thenCompose(
+                      rebuilds -> {
+                        rebuilds.rows().forEach(row -> statements.add(row.getString(0)));
+                        changes.rows().forEach(row -> statements.add(row.getString(1)));
+                        return Futures.forEachInOrder(statements, connection::executeScript);
+                      });
             });
   }
 }

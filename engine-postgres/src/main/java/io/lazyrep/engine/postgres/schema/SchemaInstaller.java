@@ -37,6 +37,7 @@ public final class SchemaInstaller {
           "bulk-copy.sql",
           "side-effects.sql",
           "repeatability.sql",
+          "index-builds.sql",
           "value-checks.sql",
           "ddl-replay.sql",
           "temporary-names.sql",

@@ -12,7 +12,7 @@ BEGIN
             'is_locked_by(xid, xid[], xid)', 'scan_locked_rows(oid, xid[], xid)',
             'lock_read_table(bytea, bytea)', 'list_unprotected_reads(boolean)', 'list_row_lock_relations(boolean)',
             'has_fallible_expressions(oid)', 'is_plain_creation(oid[])', 'is_server_error(text)',
-            'may_interrupt_dml(text)', 'require_lossless_text(anyelement, text)',
+            'may_interrupt_dml(text)', 'remove_dead_rows(regclass)', 'require_lossless_text(anyelement, text)',
             'run_as_owner(oid, text, anyelement, boolean)',
             'run_as_owner(oid, text, anyelement, boolean, boolean)']) signature
     LOOP
@@ -261,7 +261,8 @@ DECLARE
             THEN ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = table_id AND attgenerated = 's')
         ELSE lazyrep_internal.list_copied_columns(table_id) END;
     index_settings text := nullif(current_setting('lazyrep_internal.index_settings', true), '');
-    settings jsonb := coalesce(index_settings, '{}');
+    settings jsonb := coalesce(
+        nullif(index_settings, '{}')::jsonb, lazyrep_internal.find_pending_time_zone(table_id), '{}');
     has_named_schemas boolean := false;
     checks_identity boolean := true;
     has_result boolean := false;
@@ -298,8 +299,7 @@ BEGIN
         EXCEPTION WHEN OTHERS OR assert_failure OR query_canceled THEN
             IF SQLSTATE IN ('42883', '42P01', '42704') AND NOT settings ? 'search_path' THEN
                 -- A function can rely on the search_path of the client.
-                settings := settings || jsonb_build_object('search_path',
-                    format('pg_catalog, %s, public, pg_temp', saved.relnamespace::regnamespace));
+                settings := settings || jsonb_build_object('search_path', lazyrep_internal.build_search_path(table_id));
             ELSIF SQLSTATE = '54000' AND NOT settings ? 'default_toast_compression'
                 AND (SELECT 'lz4' = ANY (enumvals) FROM pg_settings WHERE name = 'default_toast_compression')
             THEN

@@ -42,18 +42,18 @@ END $$;
 -- Rewrites a table with its live rows. An index build also evaluates the rows that an older snapshot
 -- can see, and those that its own transaction has deleted. Unlike CLUSTER, a change of the access
 -- method omits them. As after any rewrite, an older transaction that reads the table is aborted.
-CREATE OR REPLACE FUNCTION lazyrep_internal.remove_dead_rows(table_id regclass) RETURNS void
+CREATE OR REPLACE FUNCTION lazyrep_internal.remove_dead_rows(table_id regclass, settings jsonb) RETURNS void
 LANGUAGE plpgsql STRICT AS $$
 DECLARE
     type_id oid := (SELECT reltype FROM pg_class WHERE oid = table_id);
 BEGIN
     -- ALTER TABLE refuses any rewrite if a column has the row type, although this one keeps that type.
     UPDATE pg_depend SET refclassid = 0 WHERE refclassid = 'pg_type'::regclass AND refobjid = type_id;
-    EXECUTE format(
-        'CREATE ACCESS METHOD %1$I TYPE TABLE HANDLER heap_tableam_handler;'
+    PERFORM lazyrep_internal.run_index_build(table_id, format(
+        'CREATE ACCESS METHOD %1$I TYPE TABLE HANDLER pg_catalog.heap_tableam_handler;'
             'ALTER TABLE ONLY %2$s SET ACCESS METHOD %1$I; ALTER TABLE ONLY %2$s SET ACCESS METHOD heap;'
             'DROP ACCESS METHOD %1$I',
-        'lazyrep_heap_' || table_id::oid, table_id);
+        'lazyrep_heap_' || table_id::oid, table_id), settings);
     UPDATE pg_depend SET refclassid = 'pg_type'::regclass WHERE refclassid = 0 AND refobjid = type_id;
 END $$;
 
@@ -77,11 +77,12 @@ BEGIN
         OR lazyrep_internal.has_fallible_keys(index_id) FROM pg_index WHERE indexrelid = index_id);
 END $$;
 
--- Builds again the indexes of the table that this transaction has written. One that rejects a row
--- becomes invalid until REINDEX.
+-- Builds again the indexes of the table that this transaction has written, under the settings of its last
+-- DDL. One that rejects a row becomes invalid until REINDEX.
 CREATE OR REPLACE FUNCTION lazyrep_internal.rebuild_own_indexes(table_id oid) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
+    settings jsonb := nullif(current_setting('lazyrep_internal.replayed_settings', true), '');
     index_id regclass;
     context text;
 BEGIN
@@ -92,7 +93,7 @@ BEGIN
                 OR lazyrep_internal.is_own_row(c.tableoid, c.ctid, c.xmin))
     LOOP
         BEGIN
-            EXECUTE format('REINDEX INDEX %s', index_id);
+            PERFORM lazyrep_internal.rebuild_index(index_id, settings);
         EXCEPTION WHEN OTHERS OR assert_failure OR query_canceled THEN
             GET STACKED DIAGNOSTICS context = PG_EXCEPTION_CONTEXT;
             IF lazyrep_internal.is_server_error(SQLSTATE, context) THEN
@@ -138,6 +139,7 @@ BEGIN
         PERFORM lazyrep_internal.swap_files(table_id, (holder_prefix || table_id)::regclass);
         EXECUTE format('DROP TABLE %s', holder_prefix || table_id);
     END LOOP;
+    PERFORM lazyrep_set_config('lazyrep_internal.replayed_settings', settings::text, true);
     PERFORM lazyrep_internal.rebuild_own_indexes(oid)
     FROM unnest(ARRAY(SELECT oid FROM lazyrep_internal.own_tables WHERE blocks_writers)) oid;
 END $$;
@@ -159,7 +161,7 @@ EXCEPTION WHEN OTHERS OR assert_failure THEN
     THEN
         RAISE;
     END IF;
-    PERFORM lazyrep_internal.remove_dead_rows(to_regclass(table_name)) FROM unnest(table_names) table_name;
+    PERFORM lazyrep_internal.remove_dead_rows(to_regclass(table_name), settings) FROM unnest(table_names) table_name;
     PERFORM lazyrep_internal.run_as(role_id, settings, statement, 0, false);
 END $$;
 
@@ -187,6 +189,7 @@ BEGIN
         RAISE WARNING 'repeating a schema change without its checks: %', failure;
         PERFORM lazyrep_internal.run_unchecked_ddl(settings, statement, table_names);
     END;
+    PERFORM lazyrep_set_config('lazyrep_internal.replayed_settings', settings::text, true);
     -- An older column keeps its value, which a VACUUM FULL of the origin can have moved into the rows.
     FOR entry IN 1 .. cardinality(column_counts) LOOP
         IF (SELECT attnum > column_counts[entry] FROM pg_attribute

@@ -83,6 +83,18 @@ BEGIN
     ORDER BY i.cmin::text::bigint DESC LIMIT 1;
 END $$;
 
+-- Returns the time zone among the client's `settings` if the keys of an index on that copy can depend on it.
+CREATE OR REPLACE FUNCTION lazyrep_internal.plan_index_time_zone(
+    secret bytea, table_id oid, schema_name name, settings text)
+RETURNS text LANGUAGE plpgsql SECURITY DEFINER @OUTPUT_SETTINGS@ @EVENT_PLANNER_SETTINGS@ AS $$
+BEGIN
+    PERFORM lazyrep_internal.require_secret(secret);
+    RETURN (
+        SELECT jsonb_object_agg(key, value)::text FROM jsonb_each(settings::jsonb)
+        WHERE key IN ('TimeZone', 'timezone_abbreviations') AND lazyrep_internal.has_time_zone_index(
+            to_regclass(format('%I.%I', schema_name, (SELECT relname FROM pg_class WHERE oid = table_id)))));
+END $$;
+
 -- Whether DROP INDEX would succeed and drop nothing else.
 CREATE OR REPLACE FUNCTION lazyrep_internal.is_independent_index(index_id oid) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
@@ -169,7 +181,10 @@ CREATE OR REPLACE FUNCTION lazyrep_internal.publish_index(
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     index_id regclass := lazyrep_internal.find_built_index(change_id);
-    settings jsonb := jsonb_build_object('role', current_user);
+    -- The log of 0.2.0 omits the statement's time zone.
+    settings jsonb := jsonb_build_object('role', current_user) || coalesce(
+        nullif(current_setting('lazyrep_internal.build_time_zone', true), '')::jsonb,
+        lazyrep_internal.get_default_time_zone());
     statement text := format('CREATE %sINDEX %I ON %s %s',
         CASE WHEN is_unique THEN 'UNIQUE ' END, index_name, table_id, definition);
     context text;
@@ -194,8 +209,8 @@ BEGIN
         -- rejects a dead row.
         PERFORM set_config('lazyrep_internal.indexed_tables', ARRAY[table_id::text]::text, true);
         PERFORM set_config('lazyrep_internal.fallible_tables', ARRAY[table_id::text]::text, true);
-        PERFORM lazyrep_internal.apply_ddl(settings || jsonb_build_object('search_path', format(
-            'pg_catalog, %s, public, pg_temp', (SELECT relnamespace::regnamespace FROM pg_class WHERE oid = table_id))),
+        PERFORM lazyrep_internal.apply_ddl(
+            settings || jsonb_build_object('search_path', lazyrep_internal.build_search_path(table_id)),
             statement, false);
     END;
 END $$;
@@ -226,9 +241,11 @@ BEGIN
                 AND lazyrep_internal.is_independent_index(indexrelid));
     END IF;
     RETURN (
-        SELECT format('SELECT lazyrep_internal.publish_index(%1$L, %2$L, %3$L, %4$L, %5$L);'
+        SELECT format('SELECT lazyrep_internal.publish_index(%1$L, %2$L, %3$L, %4$L, %5$L)'
+                ' FROM lazyrep_set_config(''lazyrep_internal.build_time_zone'', %7$L, true);'
                 ' SELECT lazyrep_internal.assign_index_id(%2$L, %3$L, %6$L)',
-            requested_id, indrelid::regclass, change.index_name, indisunique, change.definition, change.reserved_id)
+            requested_id, indrelid::regclass, change.index_name, indisunique, change.definition, change.reserved_id,
+            coalesce(change.time_zone, '{}'))
         FROM lazyrep_internal.find_built_index(requested_id) index_id
         JOIN pg_index ON indexrelid = index_id JOIN pg_class c ON c.oid = indexrelid
         WHERE NOT lazyrep_internal.needs_ordinary_build(indexrelid)

@@ -32,6 +32,8 @@ CREATE UNLOGGED TABLE IF NOT EXISTS lazyrep_internal.index_changes (
 );
 -- The id that a new index gets.
 ALTER TABLE lazyrep_internal.index_changes ADD IF NOT EXISTS reserved_id bigint;
+-- The statement's TimeZone and timezone_abbreviations, if the keys of the new index can depend on them.
+ALTER TABLE lazyrep_internal.index_changes ADD IF NOT EXISTS time_zone jsonb;
 
 -- The first branch costs one index lookup. Only REINDEX CONCURRENTLY needs the scan of the second.
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_pending_indexes() RETURNS SETOF pg_index

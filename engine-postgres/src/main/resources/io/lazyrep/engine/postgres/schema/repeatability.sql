@@ -66,19 +66,27 @@ BEGIN
                 OR typname ~ '^(numrange|json|jsonpath|xml|[xc]id|aclitem|refcursor|\w+_snapshot)$'));
 END $$;
 
--- Whether the entries of one of the table's indexes can depend on the session's time zone. Comparisons
--- and ranges of timestamptz do not, but age() does, and a client's function can.
-CREATE OR REPLACE FUNCTION lazyrep_internal.has_time_zone_index(table_id oid) RETURNS boolean
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
+-- Whether the value of an index expression can depend on the session's time zone. Comparisons and ranges
+-- of timestamptz do not, but age() does, and a client's function can.
+CREATE OR REPLACE FUNCTION lazyrep_internal.may_use_time_zone(expression pg_node_tree) RETURNS boolean
+LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
 BEGIN
     RETURN EXISTS (
-        SELECT FROM pg_index, LATERAL (VALUES (indexprs), (indpred)) trees (expression),
-            lazyrep_internal.list_called_functions(expression) function_id,
+        SELECT FROM lazyrep_internal.list_called_functions(expression) function_id,
             LATERAL (SELECT * FROM pg_proc WHERE oid = function_id OFFSET 0) p
-        WHERE indrelid = table_id AND CASE WHEN p.oid >= 16384
+        WHERE CASE WHEN p.oid >= 16384
             THEN (SELECT lanname NOT IN ('c', 'internal') FROM pg_language WHERE oid = prolang)
             ELSE 'timestamptz'::regtype = ANY (proargtypes::oid[] || prorettype)
                 AND prorettype NOT IN ('bool'::regtype, 'tstzrange'::regtype) END);
+END $$;
+
+-- Whether the entries of one of the table's indexes can depend on the session's time zone.
+CREATE OR REPLACE FUNCTION lazyrep_internal.has_time_zone_index(table_id oid) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN EXISTS (
+        SELECT FROM pg_index WHERE indrelid = table_id
+            AND (lazyrep_internal.may_use_time_zone(indexprs) OR lazyrep_internal.may_use_time_zone(indpred)));
 END $$;
 
 -- The relations whose values include object ids, which differ between replicas.
