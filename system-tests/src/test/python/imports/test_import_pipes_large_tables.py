@@ -41,5 +41,5 @@ def test_import_refuses_table_that_was_truncated_after_its_snapshot(cluster):
             importer.wait_for_output("Checking the schema")
             execute(writer, "COMMIT")
             assert importer.wait_for_exit() == 1, importer.read_output()
-            assert "public.seats: ERROR:  it was truncated" in importer.read_output()
+            assert "public.seats: it was truncated" in importer.read_output()
     assert cluster.get_status()["committed_version"] == 0

@@ -64,7 +64,8 @@ def test_rows_survive_rebuild_and_verify():
 
 def test_outvoted_replica_keeps_its_data():
     with Cluster(replicas=3, dispatchers=1, settings={"postgres.shared_buffers_mb": 64}) as cluster:
-        cluster.retry_transaction("CREATE TABLE sales (seat int PRIMARY KEY, buyer text); INSERT INTO sales VALUES (1, 'only-copy')")
+        cluster.retry_transaction("CREATE TABLE sales (seat int PRIMARY KEY, buyer text)")
+        cluster.retry_transaction("INSERT INTO sales VALUES (1, 'only-copy')")
         [(relative_path,)] = cluster.retry_transaction("SELECT pg_relation_filepath('sales')", replica=2)
         for replica in (1, 3):
             cluster.retry_transaction("SELECT random() FROM sales", replica=replica)

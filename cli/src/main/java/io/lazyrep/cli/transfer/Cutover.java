@@ -63,6 +63,7 @@ record Cutover(
           try {
             return cutOver(request, () -> isRequested || request.isPending(), timeout);
           } catch (CancelledException cancellation) {
+            translator.endProbing();
             String message = "no cutover, and the source is open: " + cancellation.getMessage();
             if (isRequested) {
               throw new CommandException(message, cancellation);
@@ -84,6 +85,7 @@ record Cutover(
       CutoverRequest request, SourceClosure.RequestCheck requestCheck, Duration timeout)
       throws IOException {
     state.schema().requireUnchanged(options, publication);
+    translator.beginProbing();
     OnlineComparison.Result compared = comparison.compareOpenSource();
     requireNoDifferences(compared.differences());
     views.refreshChangedViews();
@@ -100,7 +102,8 @@ record Cutover(
       requireNoWriters();
       publication.refuseWrites();
       follower.catchUp();
-      requireNoDifferences(comparison.compareClosedSource(compared.uncomparedNames()));
+      requireNoDifferences(
+          comparison.compareClosedSource(compared.uncomparedNames(), translator.endProbing()));
       views.refreshChangedViews();
       translator.checkObjectReferences();
       long version = loop.fetchCommittedVersion() + 1;
@@ -136,6 +139,11 @@ record Cutover(
   private byte[] prepareLastChanges() throws IOException {
     try (SourceDatabase source = options.openSnapshot()) {
       state.schema().requireUnchanged(options, publication, source);
+      // The fingerprint omits invalid indexes, as pg_dump does.
+      List<String> refusals = source.listIndexRefusals(state.schema().check().tables());
+      if (!refusals.isEmpty()) {
+        throw new CancelledException(String.join(" ", refusals));
+      }
       List<String> statements = new ArrayList<>(source.listPasswordStatements());
       statements.add(state.openingSql());
       return publication.readSequences(sequences.names()).encodeChanges(sequences, statements);

@@ -50,6 +50,7 @@ public final class OfflineImport {
             "Dumping one snapshot of the source to " + archive, archive)) {
       source.dumpDatabase(archive, pipedTables, jobCount);
     }
+    source.requireSameFiles(check.tables());
     engine.start();
     StagingDatabase database = new StagingDatabase(options.cluster(), work.resolve("engine"));
     // The load of a table uses one core, which leaves the others to the source's summary.

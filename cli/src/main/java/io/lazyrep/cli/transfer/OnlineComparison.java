@@ -59,8 +59,14 @@ record OnlineComparison(
     return new Result(List.of(), pendingNames);
   }
 
-  /** Returns the differences among {@code names}. The copy must have all commits of the source. */
-  List<String> compareClosedSource(Set<String> names) throws IOException {
+  /**
+   * Returns the differences among {@code uncomparedNames} and the tables with {@code tableOids}.
+   * The copy must have all commits of the source.
+   */
+  List<String> compareClosedSource(Set<String> uncomparedNames, Set<Long> tableOids)
+      throws IOException {
+    Set<String> names = new TreeSet<>(uncomparedNames);
+    names.addAll(getNames(tableOids));
     if (names.isEmpty()) {
       return List.of();
     }

@@ -70,6 +70,7 @@ public record SourceCheck(DatabaseLocale locale, List<String> tables, List<Strin
       refusals.addAll(database.checkSchema(source, work.resolve("schema")));
       refusals.addAll(database.listColumnOrderRefusals(source));
       differences.addAll(database.listColumnOrderDifferences(source));
+      differences.addAll(database.listTimeZoneDifferences());
       check = new SourceCheck(locale.locale(), database.listTables(), database.listSummaryNames());
     }
     refusals.addAll(source.listRowSecurityRefusals(check.tables));

@@ -168,10 +168,8 @@ final class GroupMember {
                 hasOwnSettings ? settings : terms.buildSettings(), absent -> new ArrayList<>());
         images.addAll(rows.updated());
         images.addAll(rows.inserted());
-        IndexSettingsHistory.writeSteps(
-            hasOwnSettings ? Step.IndexSettings.NONE : terms.buildSettings(),
-            terms.newKey() == null ? rows : (Step.Rows) UpdateSplitter.splitUpdates(rows),
-            steps::add);
+        Step split = terms.newKey() == null ? rows : UpdateSplitter.splitUpdates(rows);
+        steps.addAll(hasOwnSettings ? List.of(split) : terms.buildSettings().wrapRows(split));
       } else {
         settings = step instanceof Step.IndexSettings next ? next : settings;
         steps.add(step);

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The settings under which a transaction has computed the index entries of each row. */
@@ -65,14 +64,5 @@ final class IndexSettingsHistory {
     rows.updated().forEach(image -> findPart.apply(image).updated().add(image));
     rows.inserted().forEach(image -> findPart.apply(image).inserted().add(image));
     return parts;
-  }
-
-  /** Passes on the steps that apply {@code rows} under {@code settings}. */
-  static void writeSteps(Step.IndexSettings settings, Step.Rows rows, Consumer<Step> output) {
-    if (settings.equals(Step.IndexSettings.NONE)) {
-      output.accept(rows);
-    } else {
-      List.of(settings, rows, Step.IndexSettings.NONE).forEach(output);
-    }
   }
 }

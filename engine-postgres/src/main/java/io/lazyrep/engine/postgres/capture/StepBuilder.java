@@ -121,8 +121,7 @@ final class StepBuilder {
           // v.
           indexSettings
               .splitRows(rows, rowEvents)
-              .forEach(
-                  (settings, part) -> IndexSettingsHistory.writeSteps(settings, part, steps::add));
+              .forEach((settings, part) -> steps.addAll(settings.wrapRows(part)));
         });
     pendingRows.clear();
   }

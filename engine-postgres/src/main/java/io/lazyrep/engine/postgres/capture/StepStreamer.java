@@ -188,7 +188,7 @@ final class StepStreamer {
 
     void flush() {
       if (!step.deleted().isEmpty() || !step.updated().isEmpty() || !step.inserted().isEmpty()) {
-        IndexSettingsHistory.writeSteps(settings, step, output);
+        settings.wrapRows(step).forEach(output);
         step = createStep(step.table());
       }
     }

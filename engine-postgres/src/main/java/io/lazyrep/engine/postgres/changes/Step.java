@@ -101,6 +101,11 @@ public sealed interface Step {
      */
     public static final String SQL =
         "SELECT pg_catalog.lazyrep_set_config('lazyrep_internal.index_settings', $1::text, true)";
+
+    /** Returns the steps that apply {@code rows} under these settings. */
+    public List<Step> wrapRows(Step rows) {
+      return equals(NONE) ? List.of(rows) : List.of(this, rows, NONE);
+    }
   }
 
   /** Stands for a version that belongs to a large transaction. It is never encoded. */

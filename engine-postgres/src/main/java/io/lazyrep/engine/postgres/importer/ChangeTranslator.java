@@ -25,6 +25,7 @@ import io.lazyrep.transport.NettyReactor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,8 +35,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the source's changes into those of a writeset, by reading a staging engine that has applied
@@ -58,6 +61,28 @@ public final class ChangeTranslator implements AutoCloseable {
         ELSE c.oid = ANY ($1::oid[]) END
       FROM tables t JOIN pg_class c ON c.oid = t.oid JOIN pg_namespace n ON n.oid = relnamespace""";
 
+  /** Returns the fields of {@link TableSettings} for table {@code $1}. */
+  private static final String SETTINGS_QUERY =
+      """
+      SELECT CASE WHEN lazyrep_internal.has_time_zone_index($1::int8::oid)
+          THEN lazyrep_internal.get_default_time_zone()::text ELSE '{}' END,
+        CASE WHEN EXISTS (
+            SELECT FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+            WHERE adrelid = $1::int8::oid AND attgenerated = 's'
+              AND (lazyrep_internal.may_use_time_zone(adbin) OR NOT lazyrep_internal.is_repeatable(adbin)))
+          THEN lazyrep_internal.get_default_index_settings($1::int8::oid)::text END""";
+
+  private static final String USE_SETTINGS =
+      "SELECT lazyrep_set_config(key, value, true) FROM jsonb_each_text($1::text::jsonb || $2::text::jsonb)";
+
+  /**
+   * The database's defaults, which stand for the unknown settings of the source's writers.
+   *
+   * @param generationSettings JSON, or null if no generated column can depend on a setting
+   */
+  private record TableSettings(
+      Step.IndexSettings indexSettings, @Nullable String generationSettings) {}
+
   private static final int VIEW_FETCH_ROW_COUNT = 100;
   private static final long VIEW_BATCH_BYTES = 16 << 20;
 
@@ -71,6 +96,11 @@ public final class ChangeTranslator implements AutoCloseable {
   private final BackendConnection connection;
   private final Catalog catalog;
   private final Map<Long, String> imageQueries = new HashMap<>();
+  private final Map<Long, TableSettings> settingsByOid = new HashMap<>();
+  private final List<String> probeSettings;
+
+  /** Null outside {@link #beginProbing} and {@link #endProbing}. */
+  private @Nullable Set<Long> ambiguousOids;
 
   /** The OIDs of the relations in which a row may refer to a missing object. */
   private final Set<Long> uncheckedOids = new HashSet<>();
@@ -96,6 +126,14 @@ public final class ChangeTranslator implements AutoCloseable {
                         cluster.database())
                     .connectAsSuperuser(settings));
     catalog = runStep(() -> CatalogLoader.load(connection));
+    probeSettings =
+        runStep(
+                () ->
+                    connection.query("SELECT unnest(lazyrep_internal.list_probe_settings())::text"))
+            .rows()
+            .stream()
+            .map(row -> row.getString(0))
+            .toList();
     // An earlier run of the import may have applied such a row.
     runStep(() -> connection.query("SELECT lazyrep_internal.list_referencing_relations()::int8"))
         .rows()
@@ -124,6 +162,22 @@ public final class ChangeTranslator implements AutoCloseable {
     uncheckedOids.clear();
   }
 
+  /** Starts to record the tables that {@link #endProbing} returns. */
+  public void beginProbing() {
+    ambiguousOids = new HashSet<>();
+  }
+
+  /**
+   * Returns the source's OIDs of the tables that have received a row whose generated value depends
+   * on the settings of its writer. pgoutput omits both, so only a comparison can confirm that
+   * value.
+   */
+  public Set<Long> endProbing() {
+    Set<Long> oids = Objects.requireNonNullElse(ambiguousOids, Set.of());
+    ambiguousOids = null;
+    return oids;
+  }
+
   /** Makes everything durable that the engine has applied, which it commits asynchronously. */
   public void flushEngine() throws IOException {
     runStep(() -> connection.query("SELECT pg_logical_emit_message(true, 'lazyrep', ''::text)"));
@@ -140,7 +194,8 @@ public final class ChangeTranslator implements AutoCloseable {
     }
     imageBytes = 0;
     for (NetChanges changes : batch.getRowChanges()) {
-      steps.add(translateRows(changes, maxBytes));
+      Table table = getTable(changes.getTable());
+      steps.addAll(loadSettings(table).indexSettings().wrapRows(translateRows(changes, maxBytes)));
       if (imageBytes > maxBytes) {
         return Optional.empty();
       }
@@ -182,8 +237,10 @@ public final class ChangeTranslator implements AutoCloseable {
     Step end = new Step.AgentStatement("SELECT lazyrep_internal.end_view_copy(" + literal + ")");
     Step.Rows rows = fetchViewRows(table);
     do {
-      consumer.acceptChanges(
-          new Changes(List.of(new Step.AgentStatement(startSql), rows, end)).encode());
+      List<Step> steps = new ArrayList<>(List.of(new Step.AgentStatement(startSql)));
+      steps.addAll(loadSettings(table).indexSettings().wrapRows(rows));
+      steps.add(end);
+      consumer.acceptChanges(new Changes(steps).encode());
       // Unlike begin_view_copy, this keeps the rows of the earlier batches.
       startSql =
           "UPDATE pg_class SET relkind = 'r', relhasrules = false WHERE oid = %s::regclass"
@@ -232,25 +289,31 @@ public final class ChangeTranslator implements AutoCloseable {
             .collect(Collectors.joining(";\n")));
   }
 
-  private Step translateRows(NetChanges changes, long maxBytes) throws IOException {
+  private Step.Rows translateRows(NetChanges changes, long maxBytes) throws IOException {
     Table table = getTable(changes.getTable());
     String sql = prepareImageQuery(changes.getTable());
     byte[] input = ImageQuery.encodeRows(changes.listRows());
+    String settings = loadSettings(table).generationSettings();
     List<Row> rows = new ArrayList<>();
-    runStep(
-        () -> {
-          CompletableFuture<QueryResult> result =
-              connection.enqueueStreaming(
-                  sql,
-                  row -> {
-                    imageBytes += getLength(row, 0) + getLength(row, 1);
-                    if (imageBytes <= maxBytes) {
-                      rows.add(row);
-                    }
-                  },
-                  (Object) input);
-          return connection.sync().thenCompose(synced -> result);
+    runImageQuery(
+        sql,
+        input,
+        settings,
+        "{}",
+        row -> {
+          imageBytes += getLength(row, 0) + getLength(row, 1);
+          if (imageBytes <= maxBytes) {
+            rows.add(row);
+          }
         });
+    Set<Long> oids = ambiguousOids;
+    if (settings != null
+        && oids != null
+        && !oids.contains(changes.getTable().oid())
+        && imageBytes <= maxBytes
+        && dependsOnSettings(sql, input, settings, rows)) {
+      oids.add(changes.getTable().oid());
+    }
     Step.Rows step =
         new Step.Rows(table.name(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (Row row : rows) {
@@ -264,6 +327,51 @@ public final class ChangeTranslator implements AutoCloseable {
       addImages(table, row, step);
     }
     return step;
+  }
+
+  /** Whether the image query fails, or has other new images than {@code rows}, in a probe. */
+  private boolean dependsOnSettings(String sql, byte[] input, String settings, List<Row> rows) {
+    for (String probe : probeSettings) {
+      List<Row> probeRows = new ArrayList<>();
+      try {
+        runImageQuery(sql, input, settings, probe, probeRows::add);
+      } catch (IOException failure) {
+        return true;
+      }
+      for (int index = 0; index < rows.size(); index++) {
+        if (!Arrays.equals(
+            rows.get(index).getNullableBytes(1), probeRows.get(index).getNullableBytes(1))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** {@code settings} and {@code overrides} are JSON, and apply only to this query. */
+  private void runImageQuery(
+      String sql, byte[] input, @Nullable String settings, String overrides, Consumer<Row> consumer)
+      throws IOException {
+    runStep(
+        () -> {
+          if (settings != null) {
+            connection.enqueue(USE_SETTINGS, settings, overrides);
+          }
+          CompletableFuture<QueryResult> result =
+              connection.enqueueStreaming(sql, consumer, (Object) input);
+          return connection.sync().thenCompose(synced -> result);
+        });
+  }
+
+  private TableSettings loadSettings(Table table) throws IOException {
+    TableSettings settings = settingsByOid.get(table.oid());
+    if (settings == null) {
+      Row row = runStep(() -> connection.query(SETTINGS_QUERY, table.oid())).getOnlyRow();
+      settings =
+          new TableSettings(new Step.IndexSettings(row.getString(0)), row.getNullableString(1));
+      settingsByOid.put(table.oid(), settings);
+    }
+    return settings;
   }
 
   private static void addImages(Table table, Row row, Step.Rows step) {

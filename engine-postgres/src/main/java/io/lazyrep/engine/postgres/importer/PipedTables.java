@@ -14,7 +14,6 @@ public final class PipedTables {
   /**
    * Lists the OID, the schema, the name, the column count and the stored columns of each. The limit
    * bounds the arguments of pg_dump. Only pg_dump knows which rows of an extension's table to copy.
-   * A small table with a new file is listed so that {@link #REQUIRE_SAME_FILE} refuses it.
    */
   private static final String LIST_TABLES =
       """
@@ -23,7 +22,7 @@ public final class PipedTables {
           WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum) AS names
         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
         WHERE CASE WHEN relkind = 'r' AND c.oid::regclass::text = ANY (%s)
-            THEN pg_table_size(c.oid) > 8 << 20 OR relfilenode <> pg_relation_filenode(c.oid) END
+            THEN pg_table_size(c.oid) > 8 << 20 END
           AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = c.tableoid AND objid = c.oid AND deptype = 'e')
         ORDER BY pg_table_size(c.oid) DESC LIMIT 256) tables""";
 

@@ -320,6 +320,33 @@ public final class SourceDatabase implements AutoCloseable {
   }
 
   /**
+   * Follows a dump of {@code tables}, given as SQL names. Throws if one has another file than in
+   * the snapshot, which would find it empty, as would the comparison with the source.
+   */
+  public void requireSameFiles(List<String> tables) throws IOException {
+    if (snapshotId == null) {
+      return;
+    }
+    // A new session has no outdated catalog cache.
+    try (PsqlSession reader = new PsqlSession(programs)) {
+      reader.executeScript(getSnapshotImport());
+      List<String> changedTables =
+          reader.queryColumn(
+              """
+              SELECT name FROM unnest(%s) name WHERE NOT EXISTS (
+                SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+                WHERE c.oid = to_regclass(name) AND relfilenode = pg_relation_filenode(c.oid)
+                  AND ARRAY[nspname::text, relname::text] = parse_ident(name))"""
+                  .formatted(formatTextArray(tables)));
+      if (!changedTables.isEmpty()) {
+        throw new IOException(
+            "cannot copy table %s: it was truncated, rewritten or replaced after the snapshot; repeat the import"
+                .formatted(changedTables.get(0)));
+      }
+    }
+  }
+
+  /**
    * Reads only the objects of {@code importedNames}, as {@link ContentSummary} names them. Another
    * thread may use this object meanwhile.
    */

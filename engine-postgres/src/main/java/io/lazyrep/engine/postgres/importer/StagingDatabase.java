@@ -146,6 +146,22 @@ public final class StagingDatabase {
         "table %s has this new column order, which affects SELECT *, and INSERT or COPY without a column list");
   }
 
+  /** Follows {@link #checkSchema}. The copy has no record of the time zone of each write. */
+  public List<String> listTimeZoneDifferences() throws IOException {
+    try (PsqlSession session = new PsqlSession(programs)) {
+      return session.queryColumn(
+          """
+          SELECT format('index %s gets its keys in the time zone %s, also for the rows that role %s wrote in %s',
+            indexrelid::regclass, default_zone, setrole::regrole, role_zone)
+          FROM pg_index, (SELECT DISTINCT setrole FROM pg_db_role_setting) roles,
+            lazyrep_internal.find_stored_setting(setrole, 'TimeZone') role_zone,
+            jsonb_extract_path_text(lazyrep_internal.get_default_time_zone(), 'TimeZone') default_zone
+          WHERE role_zone <> default_zone
+            AND (lazyrep_internal.may_use_time_zone(indexprs) OR lazyrep_internal.may_use_time_zone(indpred))
+          ORDER BY 1""");
+    }
+  }
+
   /** Follows {@link #checkSchema}. The fields of a composite value are copied by position. */
   public List<String> listColumnOrderRefusals(SourceDatabase source) throws IOException {
     return describeReorderedTables(

@@ -23,6 +23,11 @@ final class TableCopier {
 
   static final int BUFFER_BYTES = 1 << 16;
 
+  /** For generated columns, checks and partition keys. The text of COPY has UTC offsets. */
+  private static final String USE_DEFAULT_TIME_ZONE =
+      "DO 'BEGIN PERFORM lazyrep_set_config(key, value, false)"
+          + " FROM jsonb_each_text(lazyrep_internal.get_default_time_zone()); END'";
+
   private final Path logDirectory;
   private final AtomicLong transferredBytes = new AtomicLong();
 
@@ -50,6 +55,7 @@ final class TableCopier {
         staging,
         table,
         List.of(
+            USE_DEFAULT_TIME_ZONE,
             "BEGIN; TRUNCATE ONLY " + table.name().toSql(),
             "COPY " + formatTarget(table) + " FROM STDIN (FREEZE)",
             "COMMIT"),

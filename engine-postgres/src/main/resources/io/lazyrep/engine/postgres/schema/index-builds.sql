@@ -115,8 +115,22 @@ EXCEPTION WHEN SQLSTATE 'LZ002' THEN
     RETURN has_difference;
 END $$;
 
--- Whether the key of a stored row differs between the stored default zones, the extreme offsets and the
--- common rules for daylight saving time.
+-- An expression with one value under all of these is assumed to depend on no setting. They have the extreme
+-- offsets, the common rules for daylight saving time, and every stored default zone.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_probe_settings() RETURNS jsonb[]
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN ARRAY[
+        '{"TimeZone": "Etc/GMT-14", "timezone_abbreviations": "India", "bytea_output": "escape"}',
+        '{"TimeZone": "Etc/GMT+12", "timezone_abbreviations": "Australia", "extra_float_digits": "0"}']::jsonb[]
+    || ARRAY(
+        SELECT jsonb_build_object('TimeZone', name) FROM (
+            SELECT unnest(ARRAY['Europe/Berlin', 'America/New_York', 'Australia/Adelaide'])
+            UNION SELECT lazyrep_internal.find_stored_setting(setrole, 'TimeZone') FROM pg_db_role_setting
+        ) zones (name) WHERE name IS NOT NULL);
+END $$;
+
+-- Whether the key of a stored row depends on the time zone of its write.
 CREATE OR REPLACE FUNCTION lazyrep_internal.has_time_zone_keys(index_id oid) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -130,13 +144,7 @@ BEGIN
     RETURN lazyrep_internal.do_scans_differ(index_id,
         concat_ws(', ', 'ctid', pg_get_expr(definition.indexprs, definition.indrelid)),
         ARRAY[coalesce(pg_get_expr(definition.indpred, definition.indrelid), 'true')],
-        ARRAY['{"TimeZone": "Etc/GMT-14", "timezone_abbreviations": "India"}',
-            '{"TimeZone": "Etc/GMT+12", "timezone_abbreviations": "Australia"}']::jsonb[]
-        || ARRAY(
-            SELECT jsonb_build_object('TimeZone', name) FROM (
-                SELECT unnest(ARRAY['Europe/Berlin', 'America/New_York', 'Australia/Adelaide'])
-                UNION SELECT lazyrep_internal.find_stored_setting(setrole, 'TimeZone') FROM pg_db_role_setting
-            ) zones (name) WHERE name IS NOT NULL));
+        lazyrep_internal.list_probe_settings());
 END $$;
 
 -- Whether the index lacks an entry for a row or has a wrong one, whatever its keys are. It is false for a
