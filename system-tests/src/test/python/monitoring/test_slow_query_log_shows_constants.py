@@ -1,0 +1,80 @@
+"""The slow-query log and a lease's statement show some constants.
+
+Trigger: (1) a number in a notation of PostgreSQL 16 and later, such as 4111_1111_1111_1111 or 0x5EC2E7. PostgreSQL 15 rejects
+the statement, which is logged too. (2) `SET` with a value that is not in single quotes, such as `SET app.token = "s3cr3t"`.
+(3) A password in double quotes, in a block at READ COMMITTED. The server rejects it, and the slow-query log omits it.
+
+Effect: the dispatcher's log has `$1_1111_1111_1111`, `$1x5EC2E7` and the whole value of the `SET`. `pg_stat_statements` has
+the same text. The status page, which needs no login, shows the number of (1) and the password of (3) as the cause of a lease.
+
+Cause: (1) SqlLexer.readNumber (sql) knows neither underscores nor the prefixes 0x, 0o and 0b, so the rest of the number is a
+word. (2) NormalizedText.isConstant goes by the token's type, and the value of a `SET` can be an identifier. (3) The lease's
+text lacks NormalizedText's rule for passwords.
+"""
+
+import contextlib
+
+import pytest
+
+from support.cluster import Cluster
+from support.home import wait_for_lease_release
+from support.known_issues import known_issue
+from support.nodes import fetch_page, read_log
+from support.sql import execute, try_execute
+from support.waiting import wait_for_result
+
+
+@pytest.fixture(scope="module")
+def logging_cluster():
+    with Cluster(replicas=1, dispatchers=1) as cluster:
+        yield cluster
+
+
+def list_lines_with_value(cluster, sql, value):
+    """Runs `sql`, and returns the lines of the slow-query log that contain `value`."""
+    marker_count = read_log(cluster, "dispatcher-1").count("end_marker")
+    with contextlib.closing(cluster.connect()) as connection:
+        execute(connection, "SET log_min_duration_statement = 0")
+        try_execute(connection, sql)
+        execute(connection, "SELECT 1 AS end_marker")
+    wait_for_result(lambda: read_log(cluster, "dispatcher-1").count("end_marker") > marker_count, "the marker's log line")
+    return [line for line in read_log(cluster, "dispatcher-1").splitlines() if value in line.partition("statement:")[2]]
+
+
+@known_issue("the log shows the constant")
+@pytest.mark.parametrize("sql, value", [
+    ("SELECT 4111_1111_1111_1111", "1111_1111_1111"),
+    ("SELECT 0x5EC2E7", "5EC2E7"),
+    ('SET app.token = "s3cr3t"', "s3cr3t"),
+])
+def test_log_omits_constant(logging_cluster, sql, value):
+    lines = list_lines_with_value(logging_cluster, sql, value)
+    assert not lines, f"the log shows the constant: {lines}"
+
+
+def read_lease_metrics(cluster, sql):
+    """Runs `sql` in a block at READ COMMITTED, and returns the lines of /metrics that describe its leases."""
+    cluster.execute("CREATE TABLE IF NOT EXISTS cards (number bigint PRIMARY KEY)")
+    wait_for_lease_release(cluster)
+    with contextlib.closing(cluster.connect()) as connection:
+        execute(connection, "BEGIN ISOLATION LEVEL READ COMMITTED")
+        try_execute(connection, sql)
+        return wait_for_result(lambda: [line for line in fetch_page(cluster, "replica-1", "/metrics").splitlines()
+                                        if line.startswith("lazyrep_replica_leased_table{")], "a lease")
+
+
+@known_issue("the lease shows the constant")
+@pytest.mark.parametrize("sql, value", [
+    ("SELECT * FROM cards WHERE number = 4111_1111_1111_1111 FOR UPDATE", "1111_1111_1111"),
+    ('ALTER ROLE lazyrep PASSWORD "s3cr3t"', "s3cr3t"),
+])
+def test_lease_omits_constant(logging_cluster, sql, value):
+    lines = read_lease_metrics(logging_cluster, sql)
+    assert value not in "".join(lines), f"the lease shows the constant: {lines}"
+
+
+def test_control_plain_constants_are_omitted(logging_cluster):
+    assert "2222222222" not in "".join(
+        read_lease_metrics(logging_cluster, "SELECT * FROM cards WHERE number = 4222222222222222 FOR UPDATE"))
+    assert not list_lines_with_value(logging_cluster, "SELECT 4222222222222222", "2222222222")
+    assert not list_lines_with_value(logging_cluster, "SET app.token = 'hidden'", "hidden")
