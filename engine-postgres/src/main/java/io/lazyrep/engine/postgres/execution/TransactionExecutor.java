@@ -98,7 +98,7 @@ public final class TransactionExecutor {
             context, connector, database, pool, monitor, indexChanges::onBlocker, schemaFacts);
     schemaChanges = new SchemaChangeApplier(database, pool, scheduler);
     readGrouper = new ReadGrouper(services);
-    sharing = new BackendSharing(context, services);
+    sharing = new BackendSharing(context, services, indexChanges::hasChanges);
   }
 
   /** Opens its connections and reads the schema. */
@@ -181,8 +181,11 @@ public final class TransactionExecutor {
   /** Implements {@code Engine.advanceIndexChange}. */
   public CompletableFuture<IndexChangeStatus> advanceIndexChange(IndexChangeRequest request) {
     SessionState state = request.state();
-    return indexChanges.advance(
-        request, new AnalysisContext(services.findSettings(state, state.settings()), pool));
+    AnalysisContext session =
+        new AnalysisContext(services.findSettings(state, state.settings()), pool);
+    return sharing
+        .requireNativeLocks()
+        .thenCompose(imported -> indexChanges.advance(request, session));
   }
 
   /** Implements {@code Engine.hasWriters}. */

@@ -175,6 +175,11 @@ public final class IndexChanges implements PendingIndexes {
     return memberships;
   }
 
+  /** Whether a change has started, and its cleanup has not ended. */
+  public boolean hasChanges() {
+    return !entries.isEmpty();
+  }
+
   /** Follows each schema change, which can be a {@code DROP INDEX CONCURRENTLY}. */
   public void onSchemaChanged() {
     sweeper.sweep();

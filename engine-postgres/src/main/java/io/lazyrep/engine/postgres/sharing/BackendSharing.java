@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public final class BackendSharing {
   private static final int MIN_BACKEND_USER_COUNT = 10;
 
   private final TransactionServices services;
+  private final BooleanSupplier hasIndexChanges;
   private final int thresholdPerSecond;
   private final SharingPredictor predictor;
   private final Map<ClientSettings, SharingLane> lanes = new HashMap<>();
@@ -61,7 +63,13 @@ public final class BackendSharing {
   private long leasePauseEndNanos;
   private long lastSweepNanos;
 
-  public BackendSharing(EngineContext context, TransactionServices services) {
+  /**
+   * {@code hasIndexChanges} tells whether a concurrent index build can be running. The server lists
+   * the backends with old snapshots once, so the build would not wait for a later importer.
+   */
+  public BackendSharing(
+      EngineContext context, TransactionServices services, BooleanSupplier hasIndexChanges) {
+    this.hasIndexChanges = hasIndexChanges;
     this.services = services;
     thresholdPerSecond = context.cluster().get(PostgresSettings.SHARING_THRESHOLD);
     predictor = new SharingPredictor(thresholdPerSecond == 0);
@@ -148,8 +156,8 @@ public final class BackendSharing {
   }
 
   /**
-   * Makes all open transactions take their native locks, on which the home relies, and completes
-   * once they have. A run under the lease waits for that by itself.
+   * Makes all open transactions take their native locks, on which the home and concurrent index
+   * builds rely, and completes once they have. A run under the lease waits for that by itself.
    */
   public CompletableFuture<Void> requireNativeLocks() {
     leasePauseEndNanos = services.getScheduler().getNanoTime() + LEASE_PAUSE_NANOS;
@@ -166,6 +174,7 @@ public final class BackendSharing {
     return services.getScheduler().getNanoTime() - leasePauseEndNanos >= 0
         && importsEnded.isDone()
         && !services.hasLeaseUsers()
+        && !hasIndexChanges.getAsBoolean()
         && services.getPool().getWaiterCount() + 1 < services.getPool().countUnusedCapacity()
         && interactiveTransactions.add(transaction);
   }

@@ -11,7 +11,7 @@ final class RunHistory {
    *
    * @param dependencies a bit for each earlier entry whose writes it has needed
    */
-  record Entry(ShareableRun statement, long dependencies, byte[] output) {}
+  record Entry(ShareableRun statement, long dependencies) {}
 
   private static final int MAX_ENTRY_COUNT = Long.SIZE;
 
@@ -55,10 +55,10 @@ final class RunHistory {
     return runs;
   }
 
-  void addRun(ShareableRun statement, byte[] output) {
+  void addRun(ShareableRun statement) {
     long dependencies = findDependencies(statement);
-    entries.add(new Entry(statement, dependencies, output));
-    byteCount += statement.countBytes() + output.length;
+    entries.add(new Entry(statement, dependencies));
+    byteCount += statement.countBytes();
     repetitionCount += Long.bitCount(dependencies);
   }
 

@@ -131,7 +131,7 @@ public final class SharedTransaction {
         if (!operations.isEmpty()) {
           ShareableRun next = classifyLaterRun(run);
           if (next != null) {
-            history.addRun(next, ReplyCollector.NO_MESSAGES);
+            history.addRun(next);
           }
         }
         passRequestToSolo();
@@ -186,7 +186,7 @@ public final class SharedTransaction {
   }
 
   /** Whether a schema change has overlapped the time since its first run was classified. */
-  boolean hasSchemaChanged() {
+  private boolean hasSchemaChanged() {
     return services.isSchemaChanging() || services.getSchemaEpoch() != schemaEpoch;
   }
 
@@ -239,7 +239,7 @@ public final class SharedTransaction {
       finish(output);
       return;
     }
-    history.addRun(statement, output);
+    history.addRun(statement);
     getBackend().addHolder(this);
     Outcome outcome = completed.createOpenOutcome(statement.run());
     Objects.requireNonNull(reservation).runAfterBlockStart(() -> completeRun(output, outcome));
@@ -335,7 +335,7 @@ public final class SharedTransaction {
     closeExecutor();
     endReservation();
     sharing.removeInteractive(this);
-    history.addRun(statement, ReplyCollector.NO_MESSAGES);
+    history.addRun(statement);
     passRequestToSolo();
   }
 

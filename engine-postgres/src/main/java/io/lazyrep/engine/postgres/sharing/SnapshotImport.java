@@ -16,7 +16,6 @@ import io.lazyrep.engine.postgres.transaction.TransactionServices;
 import io.lazyrep.replica.engine.HomeContext;
 import io.lazyrep.replica.engine.TransactionListener;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -107,13 +106,13 @@ final class SnapshotImport implements TransactionListener {
     }
   }
 
-  private void onRepetitionEnd(byte[] output, Outcome outcome) {
+  private void onRepetitionEnd(Outcome outcome) {
     shared.releaseSnapshot();
-    byte[] expectedOutput = history.get(repeatedCount++).output();
+    ShareableRun repeated = history.get(repeatedCount++).statement();
     if (outcome instanceof Outcome.Aborted aborted) {
       abortWith(aborted.error());
-    } else if (shared.hasSchemaChanged()
-        && !(outcome instanceof Outcome.Open && Arrays.equals(output, expectedOutput))) {
+    } else if (!repeated.facts().validity().isCurrent()) {
+      // Its locks would have blocked that schema change. From now on, they do.
       abortWith(ExecutionErrors.SCHEMA_CHANGED);
     } else if (!(outcome instanceof Outcome.Open)) {
       // Its locks would have blocked the applier, which aborts their holder.
@@ -196,7 +195,7 @@ final class SnapshotImport implements TransactionListener {
   @Override
   public void onComplete(byte[] messages, Completion completion) {
     if (state == State.REPEATING) {
-      onRepetitionEnd(messages, completion.outcome());
+      onRepetitionEnd(completion.outcome());
     } else {
       listener.onComplete(messages, completion);
     }
