@@ -5,6 +5,7 @@ import io.lazyrep.core.writeset.Definitions;
 import io.lazyrep.engine.postgres.changes.ConcurrentCommit;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,7 @@ public final class DefinitionChanges {
   private long writeEpoch;
 
   private boolean isChanging;
+  private CompletableFuture<Void> changeEnd = CompletableFuture.completedFuture(null);
 
   public long getEpoch() {
     return epoch;
@@ -67,12 +69,19 @@ public final class DefinitionChanges {
 
   public void beginChange(CommittedWriteset change) {
     isChanging = true;
+    changeEnd = new CompletableFuture<>();
     recordChange(change);
   }
 
   public void endChange(CommittedWriteset change) {
     isChanging = false;
     recordChange(change);
+    changeEnd.complete(null);
+  }
+
+  /** Completes once no change is in progress. */
+  public CompletableFuture<Void> getChangeEnd() {
+    return changeEnd;
   }
 
   private void recordChange(CommittedWriteset change) {

@@ -51,6 +51,7 @@ public final class Applier {
   private final Executor eventLoop;
   private final LockTableRecovery lockTable;
   private final RewriteHistory rewrites = new RewriteHistory();
+  private final ExclusiveLockHistory exclusiveLocks = new ExclusiveLockHistory();
   private final NameHashHistory nameHashes = new NameHashHistory();
   private final PositionWriter positions = new PositionWriter();
   private final ParallelApplier parallelApplier;
@@ -175,6 +176,10 @@ public final class Applier {
 
   public RewriteHistory getRewrites() {
     return rewrites;
+  }
+
+  public ExclusiveLockHistory getExclusiveLocks() {
+    return exclusiveLocks;
   }
 
   public int getProcessId() {
@@ -699,7 +704,9 @@ public final class Applier {
       boolean changesSchema,
       LogPosition target) {
     return (changesSchema
-            ? runner.finishSchemaChange()
+            ? exclusiveLocks
+                .recordLocks(transaction, getCatalog(), target.version())
+                .thenCompose(recorded -> runner.finishSchemaChange())
             : CompletableFuture.completedFuture(planner))
         .thenCompose(
             newPlanner -> {

@@ -7,6 +7,7 @@ import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
 import io.lazyrep.engine.postgres.apply.Applier;
 import io.lazyrep.engine.postgres.apply.EarlyApplier;
+import io.lazyrep.engine.postgres.apply.ExclusiveLockHistory;
 import io.lazyrep.engine.postgres.apply.SnapshotGate;
 import io.lazyrep.engine.postgres.capture.CaptureContext;
 import io.lazyrep.engine.postgres.capture.IndexKeyVerifier;
@@ -300,6 +301,10 @@ public final class ReplicatedDatabase {
    */
   public boolean isSnapshotValidFor(long snapshotVersion, List<Long> oids) {
     return applier.getRewrites().isSnapshotValidFor(snapshotVersion, oids);
+  }
+
+  public ExclusiveLockHistory getExclusiveLocks() {
+    return applier.getExclusiveLocks();
   }
 
   /** Completes with the cause when one of its permanent connections has ended. */

@@ -14,6 +14,7 @@ import io.lazyrep.engine.postgres.apply.SnapshotGate;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ExecutionErrors;
+import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.engine.postgres.pool.BackendPool;
 import io.lazyrep.engine.postgres.pool.Borrower;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
@@ -224,10 +225,33 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
   }
 
   private void beginTransaction() {
-    if (!delayRun(findGateOpening(), this::beginTransaction)) {
+    if (!delayRun(findSchemaChangeEnd(), this::beginTransaction)
+        && !delayRun(findGateOpening(), this::beginTransaction)) {
       executor = new RunExecutor(this, services, start, getBackend());
       executor.sendRun();
     }
+  }
+
+  /**
+   * Returns null unless the first run can wait for a lock of the schema change in progress, and its
+   * snapshot would then be too old. At home, the lease delays it.
+   */
+  private @Nullable CompletableFuture<Void> findSchemaChangeEnd() {
+    if (!services.isSchemaChanging()
+        || start.isReadCommitted()
+        || isAtHome()
+        || importedSnapshot != null) {
+      return null;
+    }
+    AnalysisContext context = new AnalysisContext(settings, services.getPool());
+    for (ProfileCache.Entry entry : run.entries()) {
+      if (entry != null
+          && SnapshotCheck.isOpaqueRead(
+              entry.profile, services.getAnalyzer().findFacts(entry.profile, context))) {
+        return services.getDefinitionChanges().getChangeEnd();
+      }
+    }
+    return null;
   }
 
   /** No statement has read a row, so the client has seen nothing of the snapshot. */

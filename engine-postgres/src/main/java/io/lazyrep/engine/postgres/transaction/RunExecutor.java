@@ -254,11 +254,23 @@ final class RunExecutor implements ReplyCollector.Listener {
     if (transaction.hasEnded() || !transaction.getProtocol().acceptsOutput()) {
       return;
     }
-    if (writer.getSnapshotCheck().isSnapshotValid(getSnapshotVersion())) {
+    if (isSnapshotValid()) {
       transaction.getReporter().reportOutput(messages);
     } else {
       transaction.abortWith(ExecutionErrors.SCHEMA_CHANGED);
     }
+  }
+
+  /**
+   * Whether the results of the current run may reach the client. A first run that has waited for a
+   * schema change starts again. A later one sees the new definitions, as on one server.
+   */
+  boolean isSnapshotValid() {
+    SnapshotCheck check = writer.getSnapshotCheck();
+    return check.isSnapshotValid(snapshotVersion)
+        && (start.isReadCommitted()
+            || !transaction.canRepeatRun()
+            || !check.hasMissedSchemaChange(snapshotVersion));
   }
 
   /** Returns the failure of the current run, and undoes what its skipped operations have set. */

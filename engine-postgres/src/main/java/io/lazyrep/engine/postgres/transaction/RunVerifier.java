@@ -118,8 +118,7 @@ final class RunVerifier {
 
   /** Returns the error that ends the whole transaction instead of the run, or null. */
   private @Nullable SqlError findAbort() {
-    if (!writer.getEffects().checkCaptureAfterRun()
-        || !writer.getSnapshotCheck().isSnapshotValid(executor.getSnapshotVersion())) {
+    if (!writer.getEffects().checkCaptureAfterRun() || !executor.isSnapshotValid()) {
       return ExecutionErrors.SCHEMA_CHANGED;
     }
 

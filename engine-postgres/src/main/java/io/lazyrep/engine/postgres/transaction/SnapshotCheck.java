@@ -1,19 +1,35 @@
 package io.lazyrep.engine.postgres.transaction;
 
 import io.lazyrep.core.runtime.Futures;
+import io.lazyrep.core.writeset.Definitions;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
+import io.lazyrep.engine.postgres.apply.ExclusiveLockHistory;
 import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
+import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
+import io.lazyrep.sql.Token;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells whether the statements of one run can have read a table that their snapshot lacks. */
 public final class SnapshotCheck {
   private static final String SNAPSHOT_IMPORT = "SET TRANSACTION SNAPSHOT ";
+  private static final Set<StatementKind> READING_KINDS =
+      EnumSet.of(
+          StatementKind.QUERY,
+          StatementKind.DML,
+          StatementKind.COPY_OUT,
+          StatementKind.DECLARE,
+          StatementKind.EXECUTE,
+          StatementKind.PROCEDURAL);
 
   private final TransactionServices services;
   private final AnalysisContext context;
@@ -24,6 +40,9 @@ public final class SnapshotCheck {
 
   /** The other statements of the current run: those whose analysis had not completed. */
   private final List<StatementProfile> unanalyzedStatements = new ArrayList<>(0);
+
+  /** Those of the current run for which {@link #isOpaqueRead} holds. */
+  private final List<StatementProfile> opaqueReads = new ArrayList<>(0);
 
   /** Whether the current run can have released a lock other than by calling a routine. */
   private boolean mayHaveReleasedLocks;
@@ -55,6 +74,7 @@ public final class SnapshotCheck {
 
   void beginRun() {
     runFacts.clear();
+    opaqueReads.clear();
     mayHaveReleasedLocks = false;
     lockedOids = null;
     unanalyzedStatements.clear();
@@ -87,6 +107,9 @@ public final class SnapshotCheck {
             || profile.effects().mayReleaseLocks()
             || (profile.kind() != StatementKind.TRUNCATE
                 && services.getSchemaFacts().routines().effects().mayRunInWorker());
+    if (isOpaqueRead(profile, facts)) {
+      opaqueReads.add(profile);
+    }
     if (facts.isOpaque() && profile.shape() != null && isAnalyzable) {
       unanalyzedStatements.add(profile);
     } else if (profile.kind() != StatementKind.SET) {
@@ -181,5 +204,33 @@ public final class SnapshotCheck {
       }
     }
     return true;
+  }
+
+  /**
+   * Whether a statement of the current run can have got a lock after a schema change that its
+   * snapshot lacks. Without an analysis, only the relations that it names count.
+   */
+  boolean hasMissedSchemaChange(long snapshotVersion) {
+    ExclusiveLockHistory history = services.getDatabase().getExclusiveLocks();
+    if (!history.hasChangeAfter(snapshotVersion)) {
+      return false;
+    }
+    Stream<Long> analyzedNames =
+        runFacts.stream()
+            .map(facts -> facts.analysis().definitions())
+            .filter(Objects::nonNull)
+            .flatMap(List::stream);
+    Stream<Long> otherNames =
+        opaqueReads.stream()
+            .flatMap(profile -> SqlLexer.tokenize(profile.statement().text()).stream())
+            .filter(Token::isIdentifier)
+            .map(token -> Definitions.hashName(token.value()));
+    return Stream.concat(analyzedNames, otherNames)
+        .anyMatch(name -> history.wasLockedAfter(snapshotVersion, name));
+  }
+
+  /** Whether the statement reads rows of tables that {@code facts} does not list. */
+  static boolean isOpaqueRead(StatementProfile profile, StatementFacts facts) {
+    return facts.isOpaque() && READING_KINDS.contains(profile.kind());
   }
 }
