@@ -52,8 +52,8 @@ Three things differ from a backend of one's own:
 
 - **Locks.** A shared writer holds none between its statements, like a writer on another replica. The home, however, relies on the
   native locks of its replica's other transactions: drains skip them. So a leased run waits until all have imported their snapshots.
-- **Schema changes.** The applier no longer aborts an idle reader. After a schema change the repetition compares the results.
-  Making all transactions import first was rejected: new backends wait for the change, so unrelated transactions would be aborted.
+- **Schema changes.** The applier no longer aborts an idle reader. The repetition compared the results, which
+  [was wrong](bugs/shared-reader-sees-half-of-migration.md). It now aborts if a definition has changed.
 - **The start time.** After an import, `now()` would be later than the snapshot, and no command can set it. See
   [below](#the-start-time).
 
