@@ -142,7 +142,10 @@ final class ReplyHandler implements Attempt.Listener {
       transaction.setHasEffects(!(outcome instanceof Outcome.Open open) || open.hasEffects());
       if (outcome instanceof Outcome.Open) {
         transaction.history.addBatch(
-            batch, messages, lockCalls == null ? List.of() : lockCalls.getResults(source));
+            batch,
+            messages,
+            lockCalls == null ? List.of() : lockCalls.getResults(source),
+            execution.lease.takesExplicitLocks());
         transaction.recordBatchSuccess(batch, cluster.getNanoTime());
       } else {
         transaction.history.discard();

@@ -241,7 +241,7 @@ final class RunDispatcher {
             ? recovery.getError()
             : ClusterErrors.createFailedMoveHome(
                 String.join(", ", session.getAnalyses().findKnownTables(batch)));
-    if (!repeatability.canRunAgain() && !transaction.history.isBeforeSnapshot()) {
+    if (!repeatability.canReplaceAttempt()) {
       failReplay(error);
       return;
     }

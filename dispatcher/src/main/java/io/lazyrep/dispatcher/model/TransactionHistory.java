@@ -48,17 +48,23 @@ public final class TransactionHistory {
 
   private final List<Entry> entries = new ArrayList<>(0);
   private final BitSet rolledBackIndexes = new BitSet(0);
+
+  /** The entries with a lock that the client has asked for, and not only with those of writes. */
+  private final BitSet lockingIndexes = new BitSet(0);
+
   private State state = State.BEFORE_SNAPSHOT;
   private long byteCount;
   private boolean hasRows;
 
   /** Records a batch that has succeeded. */
-  public void addBatch(Batch batch, byte[] output, List<LockResult> lockResults) {
+  public void addBatch(
+      Batch batch, byte[] output, List<LockResult> lockResults, boolean takesExplicitLocks) {
     byteCount += estimateBytes(batch, output) + (long) BYTES_PER_OPERATION * lockResults.size();
     if (state == State.UNREPEATABLE || byteCount > MAX_BYTES) {
       discard();
       return;
     }
+    lockingIndexes.set(entries.size(), takesExplicitLocks);
     entries.add(new Entry(batch, output, lockResults));
     state = batch.takesSnapshot() ? State.REPEATABLE : state;
     hasRows = hasRows || hasRows(output);
@@ -123,6 +129,11 @@ public final class TransactionHistory {
     return streamEffectiveBatches().anyMatch(batch -> !batch.getTableLocks().tables().isEmpty());
   }
 
+  /** Whether the client can rely on a row or table lock that it has asked for. */
+  public boolean holdsExplicitLocks() {
+    return lockingIndexes.stream().anyMatch(index -> !rolledBackIndexes.get(index));
+  }
+
   private Stream<Batch> streamEffectiveBatches() {
     return IntStream.range(0, entries.size())
         .filter(index -> !rolledBackIndexes.get(index))
@@ -134,7 +145,7 @@ public final class TransactionHistory {
     return entries.size();
   }
 
-  /** The batches from {@code firstIndex} on have lost their table locks. */
+  /** The batches from {@code firstIndex} on have lost their locks. */
   public void markRolledBack(int firstIndex) {
     rolledBackIndexes.set(Math.min(firstIndex, entries.size()), entries.size());
   }

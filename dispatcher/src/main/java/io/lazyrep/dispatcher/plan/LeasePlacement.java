@@ -70,11 +70,12 @@ public final class LeasePlacement implements HomePlacement {
   private long batchStartNanos;
   private long analysisVersion;
   private boolean hasLockingClause;
-  private boolean hasOneStatement;
-  private boolean hasExplicitLocks;
 
   /** Whether the current batch asks for a lock itself. */
   private boolean locksExplicitly;
+
+  /** Whether it has a statement that can run a routine, and is no schema change. */
+  private boolean mayCallRoutine;
 
   /** Whether other writers must wait for its end, because it would lose to them. */
   private boolean excludesWriters;
@@ -180,9 +181,12 @@ public final class LeasePlacement implements HomePlacement {
     return !getLeasedTables().isEmpty();
   }
 
-  @Override
-  public boolean hasExplicitLocks() {
-    return hasExplicitLocks;
+  /**
+   * Whether the planned batch can ask for a row or table lock. The engine refuses a lock in dynamic
+   * SQL unless all tables are leased, and then does not report it.
+   */
+  public boolean takesExplicitLocks() {
+    return locksExplicitly || (mayCallRoutine && current.isOpaque() && getLeasedTables().isAll());
   }
 
   @Override
@@ -372,10 +376,6 @@ public final class LeasePlacement implements HomePlacement {
     } else if (reason == Outcome.LeaseRefused.Reason.FOOTPRINT_MISS) {
       addLeasedTables(TableSet.ALL, false);
       indirectLocks.recordUnplannedLock();
-      if (hasExplicitLocks && !source.isReadCommitted()) {
-        // The refusal has released its earlier locks.
-        locks.recordAbort(source, ClusterErrors.createFailedMoveHome(""));
-      }
     }
   }
 
@@ -389,12 +389,6 @@ public final class LeasePlacement implements HomePlacement {
   /** Follows the end of each batch, before the client gets its result. */
   public void recordBatchEnd(boolean finish) {
     earlier = earlier.merge(current);
-    // The failure of a statement releases its locks.
-    hasExplicitLocks |=
-        locksExplicitly
-            && !(hasOneStatement
-                && transaction.hasStarted()
-                && transaction.getAttempt().hasFailedRun());
     handoverTarget = null;
     current = BatchPlan.EMPTY;
     added = BatchPlan.EMPTY;
@@ -416,7 +410,7 @@ public final class LeasePlacement implements HomePlacement {
   private BatchPlan planBatch(Batch batch, boolean finish) {
     analysisVersion = cluster.versions().getCommittedVersion();
     hasLockingClause = batch.locksRows();
-    hasOneStatement = batch.findOnlyExecution() != null;
+    mayCallRoutine = false;
     locksExplicitly = hasLockingClause || indirectLocks.locksRows();
     int resolvedCount = indirectLocks.countResolvedStatements(batch);
     List<BatchPlanner.StatementFacts> statements = new ArrayList<>(batch.getStatementCount());
@@ -424,8 +418,8 @@ public final class LeasePlacement implements HomePlacement {
       Analysis analysis =
           Objects.requireNonNullElse(
               session.getAnalyses().findAnalysis(statement), Analysis.UNKNOWN);
-      locksExplicitly |=
-          statement.kind() == StatementKind.LOCK || statement.kind() == StatementKind.PROCEDURAL;
+      locksExplicitly |= statement.kind() == StatementKind.LOCK;
+      mayCallRoutine |= statement.kind() != StatementKind.DDL && statement.takesSnapshot();
       boolean isResolved = statements.size() < resolvedCount;
       statements.add(
           new BatchPlanner.StatementFacts(

@@ -264,13 +264,7 @@ public final class ConflictRecovery {
    */
   private boolean hasObservedLoss(@Nullable List<String> tables) {
     return (transaction.wasIdleAfterWrite() && !transaction.getPlacement().leasesTables())
-        || hasUnenforcedLocks()
         || hasScanned(tables);
-  }
-
-  /** The embedded engine's row locks block nobody, so only the error tells that one has failed. */
-  private boolean hasUnenforcedLocks() {
-    return !cluster.leases().hasRowLocks() && transaction.getPlacement().hasExplicitLocks();
   }
 
   /** A scan at snapshot isolation has seen the row before its change, whatever it has returned. */

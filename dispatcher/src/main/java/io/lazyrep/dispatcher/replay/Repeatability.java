@@ -33,10 +33,14 @@ public final class Repeatability {
     startedWithRepeatableState = !session.hasUnrepeatableState();
   }
 
-  /** Whether a replay can repeat the transaction. A pinned session's cursors do not roll back. */
+  /**
+   * Whether a replay can repeat the transaction. A pinned session's cursors do not roll back. No
+   * replay follows an explicit lock, because a waiter would get that lock in between.
+   */
   public static boolean canReplay(SessionContext session, Transaction transaction) {
     ReplicaConnection pinned = session.getPinnedReplica();
     return transaction.findAbortError() == null
+        && !transaction.history.holdsExplicitLocks()
         && (pinned == null
             ? transaction.history.isRepeatable()
             : pinned.isServing() && transaction.history.isBeforeSnapshot());
@@ -58,6 +62,11 @@ public final class Repeatability {
         && session.getPinnedReplica() == null
         && canReplay(session, transaction)
         && !transaction.history.hasTableLocks();
+  }
+
+  /** Whether it is a later batch whose transaction may continue in another attempt. */
+  public boolean canReplaceAttempt() {
+    return transaction.history.isBeforeSnapshot() ? canReplay(session, transaction) : canRunAgain();
   }
 
   /** Whether {@link #canRunAgain} holds, and the replay will probably give the same results. */

@@ -90,9 +90,8 @@ public final class TransactionReplay implements Attempt.Listener {
             .anyMatch(version -> version > snapshotVersion);
     boolean isRequired = missesLockHolder(transaction, batch);
     boolean isUseful =
-        !(holdsLeasedLocks() && transaction.getPlacement().hasExplicitLocks())
-            && ((hasChangedTable && !history.hasVolatileResult())
-                || (history.isBeforeSnapshot() && isOutdatedFor(batch)));
+        (hasChangedTable && !history.hasVolatileResult())
+            || (history.isBeforeSnapshot() && isOutdatedFor(batch));
     if ((isRequired || isUseful) && Repeatability.canReplay(session, transaction)) {
       // DDL can also succeed on the old snapshot, so that is kept until the replay has matched.
       if (isRequired || history.isBeforeSnapshot() || !history.hasOnlyQueries()) {
@@ -103,7 +102,7 @@ public final class TransactionReplay implements Attempt.Listener {
     } else if (isRequired) {
       abortCallback.accept(ClusterErrors.STALE_LOCK_HOLDER);
     } else {
-      if (holdsLeasedLocks() && history.isBeforeSnapshot()) {
+      if (transaction.getAttempt().isUnderLease() && history.isBeforeSnapshot()) {
         // The attempt has no snapshot yet, and takes it once the home has this version.
         waits.raiseMinimumVersion(cluster.versions().getCommittedVersion());
       }
@@ -141,11 +140,6 @@ public final class TransactionReplay implements Attempt.Listener {
     waits.raiseMinimumVersion(transaction.getLockHolderVersion());
     waits.renewStartDeadline();
     startReplay();
-  }
-
-  /** A replay would release them. */
-  private boolean holdsLeasedLocks() {
-    return transaction.getAttempt().isUnderLease() && transaction.hasEffects();
   }
 
   private boolean isOutdatedFor(Batch batch) {

@@ -247,6 +247,15 @@ final class TransactionControl {
       return;
     }
     if (!transaction.hasQueried() && !transaction.hasSavepoints()) {
+      if (context.supportsReadCommitted()
+          && isReadCommitted != transaction.isReadCommitted(context)
+          && transaction.history.holdsExplicitLocks()) {
+        // An attempt keeps its level, and another one would start without the locks.
+        throw new SqlErrorException(
+            SqlError.ofUnsupported(
+                "the isolation level cannot change after LOCK TABLE",
+                "Set the isolation level before LOCK TABLE."));
+      }
       transaction.setReadCommitted(isReadCommitted);
     } else if (context.supportsReadCommitted()
         && isReadCommitted != transaction.isReadCommitted(context)) {

@@ -59,9 +59,6 @@ public interface HomePlacement {
   /** Whether it has made the writers of a table go home itself. */
   boolean leasesTables();
 
-  /** Whether its client can rely on a lock that it has asked for, and not only on its writes. */
-  boolean hasExplicitLocks();
-
   /** Returns the replica for its next attempt, or null if any will do or the home is lost. */
   @Nullable ReplicaConnection findReplica();
 

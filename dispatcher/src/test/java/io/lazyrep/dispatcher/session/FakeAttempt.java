@@ -62,6 +62,7 @@ final class FakeAttempt {
   private boolean isCopying;
   private boolean isUnderLease;
   private boolean locksRows;
+  private boolean hasSnapshot;
   private Writeset finishedWriteset;
   private boolean isBlocked;
   private boolean awaitsLock;
@@ -95,9 +96,9 @@ final class FakeAttempt {
       return;
     }
     snapshotVersion =
-        snapshotVersion < 0 || start.isReadCommitted()
-            ? replica.getAppliedVersion()
-            : snapshotVersion;
+        !hasSnapshot || start.isReadCommitted() ? replica.getAppliedVersion() : snapshotVersion;
+    // As on both engines, the snapshot follows a leading LOCK TABLE at home.
+    hasSnapshot |= run.home() == null || !onlyLocksTables(run.operations());
     try {
       while (!isBlocked && sendLargeRows() && operationIndex < run.operations().size()) {
         apply(run.operations().get(operationIndex++));
@@ -277,6 +278,12 @@ final class FakeAttempt {
       default -> {}
     }
     BackendMessages.writeCommandComplete(output, words[0]);
+  }
+
+  private static boolean onlyLocksTables(List<Operation> operations) {
+    return operations.stream()
+        .filter(operation -> !(operation instanceof Operation.Echo))
+        .allMatch(operation -> operation instanceof Operation.Query query && query.statement().text().strip().startsWith("LOCK "));
   }
 
   private void select(String[] words) {
