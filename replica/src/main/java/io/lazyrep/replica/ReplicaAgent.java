@@ -51,6 +51,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -194,10 +195,30 @@ public final class ReplicaAgent {
     sendHeartbeats();
   }
 
-  /** See {@link ReplicaRequest.YieldHome}. Returns whether {@code epoch} has ended. */
-  public boolean tryYieldHome(long epoch) {
-    return dispatchers.stream().noneMatch(DispatcherConnection::needsHome)
-        && homeRole.tryEndUnusedEpoch(epoch);
+  /**
+   * See {@link ReplicaRequest.YieldHome}. {@code callback} gets whether {@code epoch} has ended.
+   */
+  public void tryYieldHome(long epoch, Consumer<Boolean> callback) {
+    if (isHomeInUse()) {
+      callback.accept(false);
+      return;
+    }
+    // The engine also reports the locks of the applier, and of rollbacks in progress.
+    CompletableFuture<Boolean> hasWriters =
+        dispatchers.stream().anyMatch(DispatcherConnection::mayHaveWriters)
+            ? homeRole.hasWriters(epoch)
+            : CompletableFuture.completedFuture(false);
+    Futures.continueOn(
+        reactor,
+        hasWriters,
+        () ->
+            callback.accept(
+                !hasWriters.join() && !isHomeInUse() && homeRole.tryEndUnusedEpoch(epoch)),
+        cause -> callback.accept(false));
+  }
+
+  private boolean isHomeInUse() {
+    return dispatchers.stream().anyMatch(DispatcherConnection::needsHome);
   }
 
   /** Stops serving and applying. The caller then closes the engine. */

@@ -91,8 +91,9 @@ public sealed interface ReplicaRequest {
   record AcquireHome(long requestId, long previousEpoch) implements ReplicaRequest {}
 
   /**
-   * Asks the home to end {@code epoch}, unless a transaction or a pinned session needs it. The
-   * reply is HomeYielded, or Unavailable.
+   * Asks the home to end {@code epoch}, unless a transaction or a pinned session needs it. That
+   * includes a writer of a leased table outside the lease. The reply is HomeYielded, or
+   * Unavailable.
    */
   record YieldHome(long requestId, long epoch) implements ReplicaRequest {}
 

@@ -113,7 +113,8 @@ public sealed interface ReplicaResponse {
   record DrainTried(long requestId, boolean hasWriters) implements ReplicaResponse {}
 
   /**
-   * The log has answered the request that followed the drain, so later barriers show its result.
+   * The log has answered the request that followed the drain, so later barriers show its result. Or
+   * no request will follow.
    */
   record DrainEnded(long drainId) implements ReplicaResponse {}
 

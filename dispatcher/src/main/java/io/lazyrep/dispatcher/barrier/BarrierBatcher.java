@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +72,7 @@ public final class BarrierBatcher {
   private long lastAnsweredSendNanos;
   private Lease lease = Lease.NONE;
   private long leaseRound;
-  private Runnable leaseListener = () -> {};
+  private Consumer<OptionalLong> leaseListener = previousBarrierNanos -> {};
   private long lastGrantNumber;
   private Consumer<LeaseGrant> grantListener = grant -> {};
   private final CommitRates rates = new CommitRates();
@@ -160,8 +161,11 @@ public final class BarrierBatcher {
     return lease;
   }
 
-  /** {@code listener} follows each change of {@link #getLease}, before the callers of its round. */
-  public void setLeaseListener(Runnable listener) {
+  /**
+   * {@code listener} follows each change of {@link #getLease}, before the callers of its round. It
+   * gets the send time of the previous answered round, if there is one.
+   */
+  public void setLeaseListener(Consumer<OptionalLong> listener) {
     leaseListener = listener;
   }
 
@@ -185,13 +189,14 @@ public final class BarrierBatcher {
   }
 
   /** A later round can have read an older state, but an epoch never falls. */
-  private void updateLease(long roundNumber, Lease reported) {
+  private void updateLease(long roundNumber, Lease reported, long previousSendNanos) {
     if (reported.epoch() > lease.epoch()
         || (reported.epoch() == lease.epoch() && roundNumber > leaseRound)) {
       leaseRound = roundNumber;
       if (!reported.equals(lease)) {
         lease = reported;
-        leaseListener.run();
+        leaseListener.accept(
+            previousSendNanos == 0 ? OptionalLong.empty() : OptionalLong.of(previousSendNanos));
       }
     }
   }
@@ -222,6 +227,7 @@ public final class BarrierBatcher {
 
   private void onBarrier(long roundNumber, long sendNanos, Barrier barrier) {
     lastAnswerNanos = scheduler.getNanoTime();
+    long previousSendNanos = lastAnsweredSendNanos;
     lastAnsweredSendNanos = sendNanos;
     roundTrip.addSample(lastAnswerNanos - sendNanos);
     versions.merge(barrier);
@@ -229,7 +235,7 @@ public final class BarrierBatcher {
     budget.update(lastAnswerNanos, rates.getCommitsPerSecond());
     history.addSample(barrier.committedVersion(), lastAnswerNanos);
     reportGrants(barrier.grants());
-    updateLease(roundNumber, barrier.lease());
+    updateLease(roundNumber, barrier.lease(), previousSendNanos);
     while (!openRounds.isEmpty() && openRounds.getFirst().number <= roundNumber) {
       releaseWaiters(openRounds.removeFirst());
     }

@@ -159,6 +159,10 @@ final class HeldLocks implements LeaseTracker.Holder {
 
   @Override
   public boolean holdsLocksAway(TableSet tables, ReplicaConnection home) {
+    Attempt attempt = transaction.findAttempt();
+    if (attempt != null && attempt.isUnderLease()) {
+      return false;
+    }
     return (runReplica != home && runTables.overlaps(tables))
         || (delaysDrain(tables)
             && !transaction.hasLostAttempt()
@@ -186,6 +190,11 @@ final class HeldLocks implements LeaseTracker.Holder {
 
   @Override
   public void onLeaseChange(Lease lease) {
+    if (move != null && move.getEpoch() < lease.epoch()) {
+      move.cancelReplay();
+      // The drain of the next home gets its own try.
+      move = move.isProbing() ? move : null;
+    }
     if (!mayHoldLocks() || transaction.awaitsReplay()) {
       return;
     }

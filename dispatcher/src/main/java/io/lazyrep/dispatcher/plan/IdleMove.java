@@ -38,6 +38,7 @@ final class IdleMove implements Attempt.Listener, Watchdog.Watched {
   private final SessionContext session;
   private final Transaction transaction;
   private final ReplicaConnection home;
+  private final long epoch;
   private final Consumer<SqlError> lossCallback;
   private final Attempt origin;
   private final Freshness freshness;
@@ -61,6 +62,7 @@ final class IdleMove implements Attempt.Listener, Watchdog.Watched {
     this.session = session;
     this.transaction = transaction;
     this.home = home;
+    epoch = cluster.leases().getLease().epoch();
     this.lossCallback = lossCallback;
     origin = transaction.getAttempt();
     freshness = session.createFreshness(false);
@@ -73,6 +75,7 @@ final class IdleMove implements Attempt.Listener, Watchdog.Watched {
   static boolean isPossible(SessionContext session, Transaction transaction) {
     return transaction.hasStarted()
         && !transaction.hasLostAttempt()
+        && !transaction.getAttempt().isUnderLease()
         && !transaction.isFailed()
         && !transaction.awaitsReplay()
         && !transaction.runsAtReadCommitted()
@@ -84,6 +87,20 @@ final class IdleMove implements Attempt.Listener, Watchdog.Watched {
   /** Whether the old attempt has a request in flight, so that the next batch must wait. */
   boolean isProbing() {
     return phase == Phase.PROBING;
+  }
+
+  /** The epoch of the home to which it moves. */
+  long getEpoch() {
+    return epoch;
+  }
+
+  /** As {@link #cancel}, but a probe still awaits its reply, because the old attempt continues. */
+  void cancelReplay() {
+    if (isProbing()) {
+      Objects.requireNonNull(replay).abort();
+    } else {
+      cancel();
+    }
   }
 
   /** Ends it, and rolls the replay back. Idempotent. */

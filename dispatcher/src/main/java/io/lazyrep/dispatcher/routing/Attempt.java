@@ -145,6 +145,9 @@ public final class Attempt {
       boolean finish,
       @Nullable HomeRequest home,
       Listener runListener) {
+    if (isUnderLease() && home == null) {
+      throw new IllegalStateException("attempt " + id + " of epoch " + epoch + " has home=null");
+    }
     requiredVersion = start == null ? laterRequiredVersion : start.requiredVersion();
     if (start != null) {
       isReadCommitted = start.isReadCommitted();

@@ -2,6 +2,7 @@ package io.lazyrep.dispatcher.routing;
 
 import io.lazyrep.core.execution.ReplicaRequest;
 import io.lazyrep.core.execution.ReplicaResponse;
+import io.lazyrep.core.lease.Lease;
 import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.dispatcher.barrier.BarrierBatcher;
@@ -13,7 +14,8 @@ import java.util.function.Predicate;
 
 /**
  * The drains that the home has requested from one event loop. New writers of their tables go home
- * or wait, and each is answered once the loop has no such writer elsewhere.
+ * or wait, and each is answered once the loop has no such writer elsewhere. A drain ends with its
+ * epoch, and moves or aborts no writer before a barrier has shown that epoch.
  */
 final class Drains {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
@@ -31,12 +33,20 @@ final class Drains {
     final ReplicaConnection home;
     final ReplicaResponse.DrainRequested request;
     final long startNanos;
+
+    /** 0 until a barrier that follows its arrival has reported its sender as the home. */
+    long epoch;
+
     boolean isAnswered;
 
     Drain(ReplicaConnection home, ReplicaResponse.DrainRequested request, long startNanos) {
       this.home = home;
       this.request = request;
       this.startNanos = startNanos;
+    }
+
+    boolean isTrial() {
+      return request.trialNanos() > 0;
     }
   }
 
@@ -65,9 +75,34 @@ final class Drains {
   }
 
   void startDrain(ReplicaConnection home, ReplicaResponse.DrainRequested request) {
-    drains.add(new Drain(home, request, scheduler.getNanoTime()));
+    Drain drain = new Drain(home, request, scheduler.getNanoTime());
+    drains.add(drain);
     updateTables();
     poll();
+    barriers.await(() -> assignEpoch(drain));
+  }
+
+  private void assignEpoch(Drain drain) {
+    Lease lease = barriers.getLease();
+    if (lease.homeId().equals(drain.home.getId())) {
+      drain.epoch = lease.epoch();
+    } else {
+      cancelDrains(other -> other == drain);
+    }
+  }
+
+  void cancelDrainsBefore(long epoch) {
+    cancelDrains(drain -> drain.epoch != 0 && drain.epoch < epoch);
+  }
+
+  /** The requester of a trial repeats it with the next home if it reports writers. */
+  private void cancelDrains(Predicate<Drain> condition) {
+    for (Drain drain : drains) {
+      if (!drain.isAnswered && condition.test(drain)) {
+        sendAnswer(drain, !listWriters(drain).isEmpty());
+      }
+    }
+    removeDrains(condition);
   }
 
   /** Ends a drain once a barrier has shown its lease, unless that has ended already. */
@@ -96,22 +131,28 @@ final class Drains {
   }
 
   private void answerIfDue(Drain drain, long nowNanos) {
-    List<LeaseTracker.Holder> writers =
-        holders.stream()
-            .filter(holder -> holder.holdsLocksAway(drain.request.tables(), drain.home))
-            .toList();
-    boolean isTrial = drain.request.trialNanos() > 0;
-    long timeoutNanos = isTrial ? drain.request.trialNanos() : WRITER_TIMEOUT_NANOS;
-    if (writers.isEmpty() || nowNanos - drain.startNanos >= timeoutNanos) {
-      if (!isTrial) {
-        writers.forEach(LeaseTracker.Holder::onDrainTimeout);
-      }
-      drain.isAnswered = true;
-      drain.home.send(
-          new ReplicaRequest.Drained(drain.request.drainId(), isTrial && !writers.isEmpty()));
-    } else if (nowNanos - drain.startNanos >= MOVE_DELAY_NANOS) {
+    List<LeaseTracker.Holder> writers = listWriters(drain);
+    long ageNanos = nowNanos - drain.startNanos;
+    if (writers.isEmpty() || (drain.isTrial() && ageNanos >= drain.request.trialNanos())) {
+      sendAnswer(drain, !writers.isEmpty());
+    } else if (drain.epoch != 0 && !drain.isTrial() && ageNanos >= WRITER_TIMEOUT_NANOS) {
+      writers.forEach(LeaseTracker.Holder::onDrainTimeout);
+      sendAnswer(drain, true);
+    } else if (drain.epoch != 0 && ageNanos >= MOVE_DELAY_NANOS) {
       writers.forEach(writer -> writer.moveIfIdle(drain.home));
     }
+  }
+
+  private List<LeaseTracker.Holder> listWriters(Drain drain) {
+    return holders.stream()
+        .filter(holder -> holder.holdsLocksAway(drain.request.tables(), drain.home))
+        .toList();
+  }
+
+  private static void sendAnswer(Drain drain, boolean hasWriters) {
+    drain.isAnswered = true;
+    drain.home.send(
+        new ReplicaRequest.Drained(drain.request.drainId(), drain.isTrial() && hasWriters));
   }
 
   private void removeDrains(Predicate<Drain> condition) {

@@ -1,7 +1,10 @@
 package io.lazyrep.dispatcher.routing;
 
+import io.lazyrep.core.lease.Lease;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.dispatcher.model.LoopContext;
+import java.util.Comparator;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a replica can be the home, and chooses the successor of one that cannot. */
@@ -12,6 +15,10 @@ final class HomeHealth {
   /** The limit for a home that applies nothing. Its writers then commit elsewhere within 2 s. */
   private static final long MAX_APPLY_STALL_NANOS = 1_400_000_000L;
 
+  /** After a partition, the links of a loop recover one by one within about this time. */
+  private static final long RECONNECTION_NANOS = 1_000_000_000L;
+
+  private final HomeTerms terms = new HomeTerms();
   private final Scheduler scheduler;
   private final ReplicaPool replicas;
   private final long replicaTimeoutNanos;
@@ -24,10 +31,47 @@ final class HomeHealth {
     startNanos = scheduler.getNanoTime();
   }
 
+  /** As {@link HomeTerms#recordLease}. */
+  void recordLease(Lease lease, OptionalLong previousBarrierNanos) {
+    terms.recordLease(lease, previousBarrierNanos, scheduler.getNanoTime());
+  }
+
+  /**
+   * Returns null if no replica may replace {@code failedHome} yet. That is null if no member is the
+   * home.
+   */
+  @Nullable ReplicaConnection chooseSuccessor(
+      @Nullable ReplicaConnection failedHome, @Nullable ReplicaConnection currentReplica) {
+    if (failedHome == null) {
+      return findPreferred(currentReplica);
+    }
+    long nowNanos = scheduler.getNanoTime();
+    ReplicaConnection successor;
+    if (terms.checkContested(failedHome, nowNanos)) {
+      successor = terms.hasMinimumTermEnded(nowNanos) ? findLeastRecentHome(nowNanos) : null;
+    } else {
+      successor = findPreferred(currentReplica);
+    }
+    long stableNanos = nowNanos - RECONNECTION_NANOS;
+    boolean isReconnecting =
+        (successor != null && !successor.hasContactSince(stableNanos))
+            // Its delayed heartbeats can report a lag that has ended.
+            || (failedHome.isServing() && !failedHome.hasContactSince(stableNanos));
+    return isReconnecting ? null : successor;
+  }
+
+  /** A recent home is one that another loop may have replaced because it does not reach it. */
+  private @Nullable ReplicaConnection findLeastRecentHome(long nowNanos) {
+    return replicas.listServing().stream()
+        .filter(replica -> !hasFailed(replica))
+        .max(Comparator.comparingLong(replica -> terms.getNanosSinceTerm(replica, nowNanos)))
+        .orElse(null);
+  }
+
   /**
    * Prefers {@code currentReplica}, and then the first healthy replica, which routing prefers too.
    */
-  @Nullable ReplicaConnection chooseSuccessor(@Nullable ReplicaConnection currentReplica) {
+  private @Nullable ReplicaConnection findPreferred(@Nullable ReplicaConnection currentReplica) {
     if (currentReplica != null && !hasFailed(currentReplica)) {
       return currentReplica;
     }

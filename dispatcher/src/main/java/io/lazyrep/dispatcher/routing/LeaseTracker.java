@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -28,7 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class LeaseTracker {
   /** A transaction that can hold locks, at home or elsewhere. */
   public interface Holder {
-    /** Whether it can hold a lock of {@code tables} on another replica than {@code home}. */
+    /**
+     * Whether it can hold a lock of {@code tables} outside the lease and away from {@code home}.
+     */
     boolean holdsLocksAway(TableSet tables, ReplicaConnection home);
 
     /** A drain waits for it. If it is idle, it should take its locks to {@code home}. */
@@ -181,7 +184,8 @@ public final class LeaseTracker {
       isAcquiring = true;
       ReplicaConnection home = findHome();
       sendAcquireHome(
-          home != null ? home : health.chooseSuccessor(currentReplica), this::releaseWaiters);
+          home != null ? home : health.chooseSuccessor(replicas.find(getHomeId()), currentReplica),
+          this::releaseWaiters);
     }
     return () -> waiters.remove(callback);
   }
@@ -286,8 +290,10 @@ public final class LeaseTracker {
     }
   }
 
-  private void onLeaseChange() {
+  private void onLeaseChange(OptionalLong previousBarrierNanos) {
     Lease lease = getLease();
+    health.recordLease(lease, previousBarrierNanos);
+    drains.cancelDrainsBefore(lease.epoch());
     if (!InjectedFault.SKIP_EPOCH_CONFIRMATION.isEnabled()) {
       List.copyOf(holders).forEach(holder -> holder.onLeaseChange(lease));
       replicas.failAttemptsBefore(lease.epoch());

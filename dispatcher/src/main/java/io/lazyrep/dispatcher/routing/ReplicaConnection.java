@@ -63,6 +63,9 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private static final long MAX_HEALTHY_OVERDUE_NANOS = 50_000_000;
   private static final long MAX_HEALTHY_LAG_NANOS = 250_000_000;
 
+  /** A longer silence interrupts the contact with a replica. */
+  private static final long MAX_CONTACT_GAP_NANOS = 1_000_000_000;
+
   private final String id;
   private final long historyId;
   private final Scheduler scheduler;
@@ -86,6 +89,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   private boolean hasLeaderContact;
   private long oldestSnapshotVersion = Long.MAX_VALUE;
   private long linkOpenNanos;
+  private long contactSinceNanos;
   private long servingSinceNanos;
   private long appliedVersion;
   private long schemaVersion;
@@ -118,6 +122,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     this.servingListener = servingListener;
     this.drains = drains;
     lastRequestNanos = scheduler.getNanoTime();
+    lastMessageNanos = lastRequestNanos;
     slowDetector = new SlowReplicaDetector(this, scheduler);
   }
 
@@ -160,6 +165,13 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
   /** Whether its link has been open since {@code timeNanos}, so that it has not restarted. */
   boolean hasLinkSince(long timeNanos) {
     return link != null && timeNanos - linkOpenNanos >= 0;
+  }
+
+  /**
+   * Whether it has not regained contact with this loop or the certifiers after {@code timeNanos}.
+   */
+  boolean hasContactSince(long timeNanos) {
+    return timeNanos - contactSinceNanos >= 0;
   }
 
   public long getAppliedVersion() {
@@ -402,6 +414,7 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     isDeferred = false;
     expectedSilenceNanos = EXPECTED_SILENCE_NANOS;
     linkOpenNanos = scheduler.getNanoTime();
+    contactSinceNanos = linkOpenNanos;
     silentCheckCount = 0;
     silentTickCount = 0;
     lastMessageNanos = scheduler.getNanoTime();
@@ -409,8 +422,12 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
 
   @Override
   public void onMessage(Link<ReplicaRequest> source, ReplicaResponse message) {
+    long nowNanos = scheduler.getNanoTime();
+    if (nowNanos - lastMessageNanos > MAX_CONTACT_GAP_NANOS) {
+      contactSinceNanos = nowNanos;
+    }
     silentTickCount = 0;
-    lastMessageNanos = scheduler.getNanoTime();
+    lastMessageNanos = nowNanos;
     expectedSilenceNanos = isDeferred ? DEFERRED_SILENCE_NANOS : EXPECTED_SILENCE_NANOS;
     if (message instanceof ReplicaResponse.Done done) {
       lastProgressNanos = lastMessageNanos;
@@ -506,6 +523,9 @@ public final class ReplicaConnection implements LinkHandler<ReplicaResponse, Rep
     isFull = heartbeat.isFull();
 
     hasOpenImage = heartbeat.hasOpenImage();
+    if (!hasLeaderContact && heartbeat.hasLeaderContact()) {
+      contactSinceNanos = lastMessageNanos;
+    }
     hasLeaderContact = heartbeat.hasLeaderContact();
     oldestSnapshotVersion = heartbeat.oldestSnapshotVersion();
     foreignQueueLength = Math.max(0, heartbeat.queueLength() - inFlightCount);

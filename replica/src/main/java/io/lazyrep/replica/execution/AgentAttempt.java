@@ -100,6 +100,11 @@ final class AgentAttempt implements TransactionListener {
     deferredResponses.forEach(this::sendResponse);
     deferredResponses.clear();
     HomeRequest home = run.home();
+    if (home == null && lease != null) {
+      // A dispatcher of release 0.2.0 can send this after a change of the home.
+      fail(DispatcherConnection.ATTEMPT_LOST);
+      return;
+    }
     if (home != null && lease == null) {
       lease = agent.getHomeRole().createTransaction(home.epoch(), startNanos, new LeaseEvents());
     }

@@ -89,9 +89,9 @@ public final class DispatcherConnection
         sendOutcome(submit.attemptId(), new Outcome.Aborted(ATTEMPT_LOST));
       }
     } else if (message instanceof ReplicaRequest.YieldHome request) {
-      send(
-          new ReplicaResponse.HomeYielded(
-              request.requestId(), agent.tryYieldHome(request.epoch())));
+      agent.tryYieldHome(
+          request.epoch(),
+          hasEnded -> send(new ReplicaResponse.HomeYielded(request.requestId(), hasEnded)));
     } else if (message instanceof ReplicaRequest.AcquireHome acquire) {
       startLookup(
           acquire.requestId(),
@@ -318,6 +318,12 @@ public final class DispatcherConnection
   public boolean needsHome() {
     return !pinnedSessions.isEmpty()
         || attempts.values().stream().anyMatch(AgentAttempt::isOpenAtHome);
+  }
+
+  /** Whether one of its attempts is open in the engine, and is not read-only. */
+  public boolean mayHaveWriters() {
+    return attempts.values().stream()
+        .anyMatch(attempt -> attempt.canWrite() && attempt.hasSnapshot());
   }
 
   public Stream<?> streamOpenHomeAttempts() {

@@ -109,6 +109,18 @@ public final class HomeRole {
     }
   }
 
+  /**
+   * Returns a future of whether a transaction has written a table that the epoch {@code number}
+   * leases or drains. It can have started before that, and so run outside the lease.
+   */
+  public CompletableFuture<Boolean> hasWriters(long number) {
+    HomeEpoch epoch = findEpoch(number);
+    TableSet tables = epoch == null ? TableSet.NONE : epoch.getGrants().listTables();
+    return tables.isEmpty()
+        ? CompletableFuture.completedFuture(false)
+        : services.hasWriters().apply(tables);
+  }
+
   /** Ends {@code number} unless it has a pending commit, and returns whether it has ended. */
   public boolean tryEndUnusedEpoch(long number) {
     HomeEpoch epoch = findEpoch(number);

@@ -51,11 +51,11 @@ public final class TableDrains {
   }
 
   /**
-   * Passes the id of the drain to {@code task} after this call, once each link has reported or
-   * after {@link #TIMEOUT}.
+   * Returns the id of the drain, and passes it to {@code task} after this call, once each link has
+   * reported or after {@link #TIMEOUT}. {@link #endDrain} must follow.
    */
-  void drainTables(TableSet tables, boolean isBrief, LongConsumer task) {
-    startDrain(tables, isBrief, 0, (drainId, hasWriters) -> task.accept(drainId));
+  long drainTables(TableSet tables, boolean isBrief, LongConsumer task) {
+    return startDrain(tables, isBrief, 0, (drainId, hasWriters) -> task.accept(drainId));
   }
 
   /** Handles a {@code TryDrain}, and tells {@code callback} whether writers have outlasted it. */
@@ -65,21 +65,27 @@ public final class TableDrains {
         false,
         trialNanos,
         (drainId, hasWriters) -> {
-          reportEnd(drainId);
+          endDrain(drainId);
           callback.accept(hasWriters);
         });
   }
 
-  private void startDrain(TableSet tables, boolean isBrief, long trialNanos, Continuation task) {
+  private long startDrain(TableSet tables, boolean isBrief, long trialNanos, Continuation task) {
     long drainId = ++lastDrainId;
     Cancellable timer = scheduler.schedule(TIMEOUT, () -> finishDrain(drainId, false));
     drainsById.put(drainId, new Drain(new LinkedHashSet<>(links), timer, task));
     ReplicaResponse request =
         new ReplicaResponse.DrainRequested(drainId, tables, isBrief, trialNanos);
     links.forEach(link -> link.send(request));
+    return drainId;
   }
 
-  void reportEnd(long drainId) {
+  /** Tells the dispatchers, and drops the task of a drain that is still waiting. */
+  void endDrain(long drainId) {
+    Drain drain = drainsById.remove(drainId);
+    if (drain != null) {
+      drain.timer().cancel();
+    }
     links.forEach(link -> link.send(new ReplicaResponse.DrainEnded(drainId)));
   }
 

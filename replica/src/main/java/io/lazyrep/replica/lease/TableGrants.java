@@ -23,7 +23,8 @@ import java.util.function.Predicate;
  *
  * <p>Invariant: a table with a grant version has been leased since that version, and every later
  * {@link Command.SetLease} names it. One such command is in flight at a time, so its result is the
- * present state of the log.
+ * present state of the log. A drain directly precedes each request for a table that has no grant.
+ * No grant is inherited: an epoch releases the tables of its predecessor, and drains them again.
  */
 final class TableGrants {
   /** How long a table stays leased after its last transaction, unless its lease is brief. */
@@ -61,6 +62,9 @@ final class TableGrants {
   /** The drains that no {@link Command.SetLease} has followed yet. */
   private final List<Long> completedDrainIds = new ArrayList<>();
 
+  /** The drains whose end the dispatchers have not been told. */
+  private final Set<Long> openDrainIds = new LinkedHashSet<>();
+
   private Lease loggedLease;
   private long changeNumber;
   private boolean isChanging;
@@ -74,14 +78,18 @@ final class TableGrants {
     this.depositionListener = depositionListener;
     loggedLease = initial.lease();
     epoch = loggedLease.epoch();
-    for (String table : loggedLease.tables().names()) {
+    TableSet inherited =
+        loggedLease.tables().filter(table -> !loggedLease.briefTables().names().contains(table));
+    for (String table : inherited.names()) {
       Grant grant = new Grant();
-      grant.isRetained = !loggedLease.briefTables().names().contains(table);
+      grant.isRetained = true;
       grantsByTable.put(table, grant);
       scheduleRelease(table, grant);
     }
-    recordGrants(initial);
     publishStatus();
+    // The previous home can have writers, whose dispatchers learn only of a drain or a new grant.
+    startDrain(inherited.names(), false);
+    updateLog();
   }
 
   /** May be called from any thread. */
@@ -115,7 +123,7 @@ final class TableGrants {
             ? TableSet.ALL
             : requested;
     List<String> undrainedTables = new ArrayList<>(0);
-    List<Grant> undrainedGrants = new ArrayList<>(0);
+
     boolean isChanged = false;
     for (String table : tables.names()) {
       Grant grant = grantsByTable.get(table);
@@ -124,7 +132,6 @@ final class TableGrants {
         grantsByTable.put(table, grant);
         if (!grant.isDrained) {
           undrainedTables.add(table);
-          undrainedGrants.add(grant);
         }
       }
       if (grant.cause.isEmpty()) {
@@ -137,18 +144,7 @@ final class TableGrants {
       grant.briefUserCount += isBrief ? 1 : 0;
       grant.isRetained |= !isBrief;
     }
-    if (!undrainedTables.isEmpty()) {
-      services
-          .drains()
-          .drainTables(
-              TableSet.copyOf(undrainedTables),
-              isBrief,
-              drainId -> {
-                completedDrainIds.add(drainId);
-                undrainedGrants.forEach(grant -> grant.isDrained = true);
-                updateLog();
-              });
-    }
+    startDrain(undrainedTables, isBrief);
     if (isChanged) {
       updateLog();
     }
@@ -156,6 +152,33 @@ final class TableGrants {
       services.scheduler().schedule(Duration.ofMillis(50), () -> releaseUsedTables(tables));
     }
     return tables;
+  }
+
+  /** Each of {@code tables} must have an entry in {@link #grantsByTable}. */
+  private void startDrain(List<String> tables, boolean isBrief) {
+    if (tables.isEmpty()) {
+      return;
+    }
+    List<Grant> grants = tables.stream().map(grantsByTable::get).toList();
+    openDrainIds.add(
+        services
+            .drains()
+            .drainTables(
+                TableSet.copyOf(tables),
+                isBrief,
+                drainId -> {
+                  completedDrainIds.add(drainId);
+                  grants.forEach(grant -> grant.isDrained = true);
+                  updateLog();
+                }));
+  }
+
+  private void endDrains(List<Long> drainIds) {
+    for (long drainId : drainIds) {
+      if (openDrainIds.remove(drainId)) {
+        services.drains().endDrain(drainId);
+      }
+    }
   }
 
   private void releaseUsedTables(TableSet tables) {
@@ -200,6 +223,11 @@ final class TableGrants {
     updateLog();
   }
 
+  /** The tables that are leased, or that are being drained for a lease. */
+  TableSet listTables() {
+    return listTables(grant -> true);
+  }
+
   /** Runs {@code task} once the log has granted {@code tables}, of which the caller is a user. */
   Cancellable awaitGrants(TableSet tables, Runnable task) {
     Waiter waiter = new Waiter(tables, task);
@@ -239,7 +267,7 @@ final class TableGrants {
             && briefTables.equals(loggedLease.briefTables())
             && isGranted(tables);
     if (isCurrent) {
-      drainIds.forEach(services.drains()::reportEnd);
+      endDrains(drainIds);
       return;
     }
     isChanging = true;
@@ -247,10 +275,7 @@ final class TableGrants {
         .certifier()
         .submit(
             new Command.SetLease(epoch, ++changeNumber, tables, briefTables),
-            result -> {
-              drainIds.forEach(services.drains()::reportEnd);
-              onResult(tables, (CommandResult.LeaseState) result);
-            });
+            result -> onResult(tables, drainIds, (CommandResult.LeaseState) result));
   }
 
   private TableSet listTables(Predicate<Grant> predicate) {
@@ -261,7 +286,7 @@ final class TableGrants {
             .toList());
   }
 
-  private void onResult(TableSet requested, CommandResult.LeaseState state) {
+  private void onResult(TableSet requested, List<Long> drainIds, CommandResult.LeaseState state) {
     isChanging = false;
     if (isClosed) {
       return;
@@ -273,16 +298,44 @@ final class TableGrants {
     loggedLease = state.lease();
     recordGrants(state);
     publishStatus();
-    if (loggedLease.tables().equals(requested)) {
-      updateLog();
+    Map<String, Grant> withheldGrants = new TreeMap<>(grantsByTable);
+    withheldGrants
+        .entrySet()
+        .removeIf(
+            entry ->
+                !requested.names().contains(entry.getKey())
+                    || entry.getValue().version != NOT_GRANTED);
+    if (withheldGrants.isEmpty()) {
+      endDrains(drainIds);
     } else {
-      services.scheduler().schedule(RETRY_DELAY, this::updateLog);
+      withheldGrants.values().forEach(grant -> grant.isDrained = false);
+      services.scheduler().schedule(RETRY_DELAY, () -> repeatDrain(withheldGrants, drainIds));
     }
+    updateLog();
     for (Waiter waiter : List.copyOf(waiters)) {
       if (isGranted(waiter.tables()) && waiters.remove(waiter)) {
         waiter.task().run();
       }
     }
+  }
+
+  /** The new drain overlaps {@code previousDrainIds}, so that new writers keep going home. */
+  private void repeatDrain(Map<String, Grant> withheldGrants, List<Long> previousDrainIds) {
+    if (isClosed) {
+      return;
+    }
+    withheldGrants.forEach(
+        (table, grant) -> {
+          if (grantsByTable.get(table) != grant || grant.version != NOT_GRANTED) {
+            return;
+          } else if (grant.userCount > 0) {
+            startDrain(List.of(table), grant.briefUserCount > 0);
+          } else {
+            grant.idleTimer.cancel();
+            releaseTable(table);
+          }
+        });
+    endDrains(previousDrainIds);
   }
 
   /** Must precede the next command, which then names each of these tables. */
@@ -296,9 +349,10 @@ final class TableGrants {
         });
   }
 
-  /** Leaves the logged tables to the next home. */
+  /** Ends its drains, and leaves the logged tables to the next home. */
   void close() {
     isClosed = true;
+    endDrains(List.copyOf(openDrainIds));
     status = HomeStatus.NONE;
     grantsByTable.values().forEach(grant -> grant.idleTimer.cancel());
   }
