@@ -6,6 +6,7 @@ import io.lazyrep.core.execution.Completion;
 import io.lazyrep.core.execution.LockCall;
 import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.runtime.Cancellable;
+import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.TransactionId;
 import io.lazyrep.dispatcher.commit.Certification;
 import io.lazyrep.dispatcher.commit.HomeSubmission;
@@ -62,8 +63,10 @@ final class CommitHandler implements HomeSubmission.Listener, LocalCommit.Listen
     if (source.isReadCommitted()
         && !source.isUnderLease()
         && finished.writeset() != null
-        && !finished.writeset().tables().isEmpty()) {
+        && finished.writeset().tables().stream()
+            .anyMatch(access -> access.mode() != TableAccess.Mode.REFERENCE)) {
       // Only the lease decides the conflicts of READ COMMITTED, and a query has hidden this write.
+      // A mere reference, such as that of a draw to its sequence, is certified.
       moveHome(0, ClusterErrors.createFailedMoveHome(""));
       return;
     }
@@ -239,6 +242,9 @@ final class CommitHandler implements HomeSubmission.Listener, LocalCommit.Listen
   void moveHome(long requiredVersion, SqlError error) {
     if (transaction.getRevealedId() != null || !tryMoveHome(requiredVersion)) {
       transaction.getPlacement().recordFailedMove();
+      if (execution.isFirstBatch && execution.finish) {
+        session.recordFailedMove(execution.batch);
+      }
       execution.fail(error);
     }
   }

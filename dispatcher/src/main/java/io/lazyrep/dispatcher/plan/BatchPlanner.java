@@ -144,7 +144,9 @@ final class BatchPlanner {
     } else if (transaction.hasRowLocks() && transaction.isContended()) {
       leased = tables.filter(table -> !transaction.busyTables().contains(table));
     }
-    return new BatchPlan(leased, tables, tables, !leased.isEmpty(), false, false, false);
+    // The writeset of a draw names its sequence, which a lease of all tables covers.
+    TableSet locked = tables.isEmpty() ? OTHER_EFFECTS : tables;
+    return new BatchPlan(leased, locked, tables, !leased.isEmpty(), false, false, false);
   }
 
   private static BatchPlan planUnknownTables(

@@ -120,6 +120,9 @@ public final class LeasePlacement implements HomePlacement {
                 options.hasBarrier()))) {
       return Requirement.ANALYSIS;
     }
+    if (finish && !transaction.hasStarted() && session.takeFailedMove(batch)) {
+      requireHome();
+    }
     current = planBatch(batch, finish);
     if (awaitsBriefLease()
         && cluster.getNanoTime() - batchStartNanos < MAX_BRIEF_LEASE_WAIT_NANOS) {

@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,7 @@ public final class SessionContext implements SessionAnalyses.NameContext {
   private String lastReplicaId = "";
   private boolean usesObjectIds;
   private boolean prefersHome;
+  private OptionalInt failedMoveShapeHash = OptionalInt.empty();
   private boolean isOwner;
   private final PrivateCode privateCode = new PrivateCode();
   private final RetryLeases retryLeases = new RetryLeases();
@@ -385,6 +387,19 @@ public final class SessionContext implements SessionAnalyses.NameContext {
   /** Makes its next interactive transaction start at home, because this one could not move. */
   public void setHomePreference() {
     prefersHome = true;
+  }
+
+  /** Makes its next execution of {@code batch}, which is a whole transaction, start at home. */
+  public void recordFailedMove(Batch batch) {
+    failedMoveShapeHash = OptionalInt.of(batch.hashShapes());
+  }
+
+  /** Returns whether {@code batch} repeats that of {@link #recordFailedMove}, only once. */
+  public boolean takeFailedMove(Batch batch) {
+    boolean isRepetition =
+        failedMoveShapeHash.isPresent() && failedMoveShapeHash.getAsInt() == batch.hashShapes();
+    failedMoveShapeHash = isRepetition ? OptionalInt.empty() : failedMoveShapeHash;
+    return isRepetition;
   }
 
   public boolean takeHomePreference() {

@@ -283,7 +283,10 @@ final class FakeAttempt {
   private static boolean onlyLocksTables(List<Operation> operations) {
     return operations.stream()
         .filter(operation -> !(operation instanceof Operation.Echo))
-        .allMatch(operation -> operation instanceof Operation.Query query && query.statement().text().strip().startsWith("LOCK "));
+        .allMatch(
+            operation ->
+                operation instanceof Operation.Query query
+                    && query.statement().text().strip().startsWith("LOCK "));
   }
 
   private void select(String[] words) {
