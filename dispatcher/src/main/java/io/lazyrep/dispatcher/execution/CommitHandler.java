@@ -194,6 +194,7 @@ final class CommitHandler implements HomeSubmission.Listener, LocalCommit.Listen
     }
     SqlError error = ClusterErrors.describeAbort(abort);
     if (abort.cause() == Verdict.Cause.LEASED) {
+      execution.lease.recordLeasedVerdict(abort.table());
       moveHome(abort.retryVersion(), error);
     } else if (abort.cause() == Verdict.Cause.LOCK_LOST
         || abort.cause() == Verdict.Cause.REFUSED

@@ -18,6 +18,7 @@ import io.lazyrep.dispatcher.transaction.Transaction;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * drain those elsewhere. No replay then follows, and the client's next message gets 40001.
  */
 final class HeldLocks implements LeaseTracker.Holder {
+
   private final ClusterAccess cluster;
   private final LeaseTracker leases;
   private final SessionContext session;
@@ -46,6 +48,9 @@ final class HeldLocks implements LeaseTracker.Holder {
 
   /** The one try of the current idle period, until the next batch ends. */
   private @Nullable IdleMove move;
+
+  /** Present once the current batch has started a move. */
+  private OptionalLong batchMoveNanos = OptionalLong.empty();
 
   HeldLocks(ClusterAccess cluster, SessionContext session, Transaction transaction) {
     this.cluster = cluster;
@@ -84,8 +89,37 @@ final class HeldLocks implements LeaseTracker.Holder {
     return move != null && move.isProbing();
   }
 
+  /**
+   * Takes the locks of its writes to {@code home} before the current batch, whose own replay would
+   * release them first. Returns whether the batch must wait for that, and throws 40001 if it fails.
+   */
+  boolean moveBeforeBatch(ReplicaConnection home) {
+    if (!mayHoldLocks()
+        || !IdleMove.isPossible(session, transaction)
+        || transaction.getAttempt().getReplica() == home) {
+      return false;
+    }
+    long nowNanos = cluster.getNanoTime();
+    if (batchMoveNanos.isEmpty()) {
+      batchMoveNanos = OptionalLong.of(nowNanos);
+      move = new IdleMove(cluster, session, transaction, home, this::recordLoss);
+    } else if (move == null
+        || move.hasEnded()
+        || nowNanos - batchMoveNanos.getAsLong() > cluster.timeouts().startNanos()) {
+      transaction.getPlacement().recordFailedMove();
+      throw new SqlErrorException(ClusterErrors.createFailedMoveHome(""));
+    }
+    return true;
+  }
+
   void recordBatchStart() {
+    batchMoveNanos = OptionalLong.empty();
     isIdle = false;
+    cancelMove();
+  }
+
+  /** Precedes a run, which the replay of a move would lack. A probe continues. */
+  void cancelMove() {
     if (move != null && !move.isProbing()) {
       move.cancel();
     }
@@ -118,6 +152,13 @@ final class HeldLocks implements LeaseTracker.Holder {
   void recordAbort(Attempt source, SqlError error) {
     if (source == transaction.findAttempt() && mayHoldLocks() && !transaction.awaitsReplay()) {
       recordLoss(error);
+    }
+  }
+
+  /** Follows a commit that a lease of {@code table} has overtaken, unnoticed by this loop. */
+  void recordLeasedVerdict(String table) {
+    if (transaction.wasIdleAfterWrite() && heldTables.contains(table)) {
+      recordLoss(ClusterErrors.LOCKS_DRAINED);
     }
   }
 
@@ -171,7 +212,10 @@ final class HeldLocks implements LeaseTracker.Holder {
 
   @Override
   public void moveIfIdle(ReplicaConnection home) {
-    if (isIdle && move == null && IdleMove.isPossible(session, transaction)) {
+    if (isIdle
+        && move == null
+        && session.canChangeReplica()
+        && IdleMove.isPossible(session, transaction)) {
       move = new IdleMove(cluster, session, transaction, home, this::recordLoss);
     }
   }

@@ -79,7 +79,7 @@ final class IdleMove implements Attempt.Listener, Watchdog.Watched {
         && !transaction.isFailed()
         && !transaction.awaitsReplay()
         && !transaction.runsAtReadCommitted()
-        && session.canChangeReplica()
+        && session.getPinnedReplica() == null
         && transaction.history.isRepeatable()
         && !transaction.history.hasTableLocks();
   }
@@ -87,6 +87,10 @@ final class IdleMove implements Attempt.Listener, Watchdog.Watched {
   /** Whether the old attempt has a request in flight, so that the next batch must wait. */
   boolean isProbing() {
     return phase == Phase.PROBING;
+  }
+
+  boolean hasEnded() {
+    return phase == Phase.ENDED;
   }
 
   /** The epoch of the home to which it moves. */

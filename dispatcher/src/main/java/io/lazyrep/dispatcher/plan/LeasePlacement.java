@@ -102,6 +102,14 @@ public final class LeasePlacement implements HomePlacement {
 
   @Override
   public Requirement plan(Batch batch, boolean finish, Options options) {
+    Requirement requirement = findRequirement(batch, finish, options);
+    if (requirement == Requirement.NONE) {
+      locks.cancelMove();
+    }
+    return requirement;
+  }
+
+  private Requirement findRequirement(Batch batch, boolean finish, Options options) {
     locks.checkNotLost();
     hasBarrier = options.hasBarrier();
     if (locks.isCompletingMove()) {
@@ -156,6 +164,15 @@ public final class LeasePlacement implements HomePlacement {
     // It can wait for a lock there, and snapshot isolation takes its snapshot before that.
     if (transaction.leaveOptimisticLevel(session)) {
       current = planBatch(batch, finish);
+    }
+    ReplicaConnection home = leases.findVerifiedHome();
+    if (home != null
+        && transaction.wasIdleAfterWrite()
+        && !batch.isEmpty()
+        // DDL needs a snapshot from after the drain of its tables.
+        && batch.getTableLocks().tables().isEmpty()
+        && locks.moveBeforeBatch(home)) {
+      return Requirement.ANALYSIS;
     }
     return checkHome();
   }
@@ -387,6 +404,11 @@ public final class LeasePlacement implements HomePlacement {
    */
   public void recordAbort(Attempt source, SqlError error) {
     locks.recordAbort(source, error);
+  }
+
+  /** Follows the certifier's refusal of its writeset, because {@code table} is leased. */
+  public void recordLeasedVerdict(String table) {
+    locks.recordLeasedVerdict(table);
   }
 
   /** Follows the end of each batch, before the client gets its result. */
