@@ -199,6 +199,7 @@ class HistoryCheckTest {
                 }))
         .contains(
             "shared_lock",
+            "lock_overlap",
             "lost_update",
             "wrong_counter",
             "stale_statement",

@@ -7,6 +7,7 @@ import io.lazyrep.check.client.Client;
 import io.lazyrep.check.client.Client.Form;
 import io.lazyrep.check.history.Outcome;
 import java.sql.SQLException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
 /**
  * Transactions that rely on row locks, most of them at READ COMMITTED. A lost lock shows as a lost
  * increment, or as a ticket number that two holders of an unchanged row have drawn. Each statement
- * at READ COMMITTED must be fresh, and must see whole transactions.
+ * at READ COMMITTED must be fresh, and must see whole transactions. Two holders of a row that both
+ * commit must not have held it at the same time.
  */
 final class RowLockModel implements Model {
   private static final int COUNTER_COUNT = 2;
@@ -34,6 +36,7 @@ final class RowLockModel implements Model {
 
   private final Checks checks;
   private final Queue<Increment> increments = new ConcurrentLinkedQueue<>();
+  private final Queue<Hold> holds = new ConcurrentLinkedQueue<>();
   private final Queue<Attempt> ticketDraws = new ConcurrentLinkedQueue<>();
 
   /** For each counter, the highest value that was acknowledged or read. */
@@ -41,6 +44,9 @@ final class RowLockModel implements Model {
 
   /** {@code value} is 0 if the client never learned it. */
   private record Increment(Attempt attempt, int counter, long value) {}
+
+  /** From the result of the lock until before the {@code COMMIT}. */
+  private record Hold(Attempt attempt, int mutex, long startNanos, long endNanos) {}
 
   RowLockModel(Checks checks) {
     this.checks = checks;
@@ -59,6 +65,9 @@ final class RowLockModel implements Model {
         "id bigint PRIMARY KEY, mutex_id integer NOT NULL, number bigint NOT NULL");
     session.updateIdempotently(
         "CREATE INDEX IF NOT EXISTS history_check_tickets_number_idx ON history_check_tickets (mutex_id, number)");
+    Models.recreateTable(
+        session, "history_check_visits", "id integer PRIMARY KEY, visitor bigint NOT NULL");
+    session.insertOnce("INSERT INTO history_check_visits VALUES (0, 0)");
     for (int id = 0; id < COUNTER_COUNT; id++) {
       session.insertOnce(
           "INSERT INTO history_check_counters VALUES (%1$d, 1, 0), (%1$d, -1, 0)".formatted(id));
@@ -70,9 +79,10 @@ final class RowLockModel implements Model {
 
   @Override
   public void runOperation(Client client) {
-    switch (Models.drawIndex(3)) {
+    switch (Models.drawIndex(4)) {
       case 0 -> incrementCounter(client, Models.drawIndex(COUNTER_COUNT));
       case 1 -> drawTicket(client, Models.drawIndex(MUTEX_COUNT));
+      case 2 -> updateUnderLock(client, Models.drawIndex(MUTEX_COUNT));
       default -> readCounters(client);
     }
   }
@@ -119,8 +129,7 @@ final class RowLockModel implements Model {
             Form.INTERACTIVE,
             attempt -> {
               attempt.requestReadCommitted();
-              attempt.query(
-                  LOCK_MUTEX_SPELLINGS.get(Models.drawIndex(LOCK_MUTEX_SPELLINGS.size())), mutex);
+              long lockNanos = lockMutex(attempt, mutex);
               long lastNumber =
                   attempt
                       .queryNumbers(
@@ -132,7 +141,26 @@ final class RowLockModel implements Model {
                   attempt.getId(),
                   mutex,
                   lastNumber + 1);
+              holds.add(new Hold(attempt, mutex, lockNanos, System.nanoTime()));
             }));
+  }
+
+  /** The holders of different mutexes conflict in the update, which a replay could hide. */
+  private void updateUnderLock(Client client, int mutex) {
+    client.runWrite(
+        "update under lock",
+        Form.INTERACTIVE,
+        attempt -> {
+          long lockNanos = lockMutex(attempt, mutex);
+          attempt.update("UPDATE history_check_visits SET visitor=? WHERE id=0", attempt.getId());
+          holds.add(new Hold(attempt, mutex, lockNanos, System.nanoTime()));
+        });
+  }
+
+  /** Returns the time at which the client has learned of its lock. */
+  private static long lockMutex(Attempt attempt, int mutex) throws SQLException {
+    attempt.query(LOCK_MUTEX_SPELLINGS.get(Models.drawIndex(LOCK_MUTEX_SPELLINGS.size())), mutex);
+    return System.nanoTime();
   }
 
   private void readCounters(Client client) {
@@ -184,6 +212,31 @@ final class RowLockModel implements Model {
       Attempt other = number == null ? null : drawsByNumber.put(number, draw);
       checks.verify(
           "shared_lock", other == null, () -> draw + " and " + other + " drew the same ticket");
+    }
+    verifyHolds();
+  }
+
+  private void verifyHolds() {
+    Map<Integer, Hold> latestByMutex = new HashMap<>();
+    List<Hold> committedHolds =
+        holds.stream()
+            .filter(hold -> hold.attempt().isCommitted())
+            .sorted(Comparator.comparingLong(Hold::startNanos))
+            .toList();
+    for (Hold hold : committedHolds) {
+      Hold previous = latestByMutex.put(hold.mutex(), hold);
+      if (previous != null) {
+        checks.verify(
+            "lock_overlap",
+            previous.endNanos() <= hold.startNanos(),
+            () ->
+                hold.attempt()
+                    + " got mutex "
+                    + hold.mutex()
+                    + " while "
+                    + previous.attempt()
+                    + " held it");
+      }
     }
   }
 

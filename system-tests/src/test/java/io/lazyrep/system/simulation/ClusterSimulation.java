@@ -107,6 +107,14 @@ final class ClusterSimulation {
     return network;
   }
 
+  /** Returns the highest epoch that a replica holds, or 0. */
+  long getEpoch() {
+    return agents.values().stream()
+        .mapToLong(agent -> agent.getHomeRole().getStatus().epoch())
+        .max()
+        .orElseThrow();
+  }
+
   /** Returns the state that all replicas reach after random faults. It needs a workload. */
   ListEngine.State run() throws IOException {
     Scenario.Workload workload = (Scenario.Workload) scenario;
@@ -117,6 +125,7 @@ final class ClusterSimulation {
         injectFault();
         network.runFor(Duration.ofMillis(random.nextInt(100)));
       }
+      workload.injectFaults(network);
       // A long fault outlasts the dispatcher's timeouts.
       network.runFor(Duration.ofMillis(random.nextInt(random.nextInt(12) == 0 ? 12_000 : 1000)));
       removeFaults();

@@ -16,4 +16,12 @@ class LeaseSimulationTest {
         .as("seed %d", seed)
         .doesNotThrowAnyException();
   }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("io.lazyrep.system.simulation.ClusterSimulationTest#listSeeds")
+  void noTwoHoldersOfALockOverlap(long seed, @TempDir Path directory) {
+    assertThatCode(() -> new ClusterSimulation(seed, directory, LockHolderWorkload::new).run())
+        .as("seed %d", seed)
+        .doesNotThrowAnyException();
+  }
 }

@@ -4,6 +4,7 @@ import io.lazyrep.core.execution.Analysis;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.core.execution.TransactionStart;
+import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Scheduler;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.core.writeset.LogPosition;
@@ -70,6 +71,12 @@ final class LockingEngine extends ListEngine {
         text.startsWith("CALL ")
             ? text.contains("\"sell\"") ? Analysis.UNKNOWN_LOCKING : Analysis.UNKNOWN
             : LockingStatement.parse(text).analysis());
+  }
+
+  @Override
+  public CompletableFuture<Boolean> hasWriters(TableSet tables) {
+    return CompletableFuture.completedFuture(
+        transactions.stream().anyMatch(open -> open.holdsLockIn(tables)));
   }
 
   @Override

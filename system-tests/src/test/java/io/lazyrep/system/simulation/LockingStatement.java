@@ -27,7 +27,11 @@ record LockingStatement(List<Step> steps, Analysis analysis, boolean returnsRow)
       Pattern.compile("(SELECT sell|INSERT INTO tickets VALUES )\\((\\d+), '(\\w+)'\\)");
 
   static String formatLock(int show) {
-    return ListStatement.formatRead("shows " + show) + LOCKING_CLAUSE;
+    return formatLock("shows " + show);
+  }
+
+  static String formatLock(String row) {
+    return ListStatement.formatRead(row) + LOCKING_CLAUSE;
   }
 
   /** A function that locks the show, and whose analysis does not tell that. */

@@ -289,6 +289,10 @@ final class LockingTransaction implements EngineTransaction {
     return isPending && Arrays.equals(committed.changes(), writeset.changes());
   }
 
+  boolean holdsLockIn(TableSet tables) {
+    return heldLocks.stream().map(ListEngine::getTable).anyMatch(tables::contains);
+  }
+
   boolean holdsLock(String row) {
     return heldLocks.contains(row);
   }

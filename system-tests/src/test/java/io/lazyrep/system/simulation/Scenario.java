@@ -2,6 +2,7 @@ package io.lazyrep.system.simulation;
 
 import io.lazyrep.core.config.EngineKind;
 import io.lazyrep.core.runtime.Scheduler;
+import io.lazyrep.core.simulation.SimulatedNetwork;
 import io.lazyrep.replica.engine.Engine;
 import java.util.Map;
 import java.util.Random;
@@ -13,6 +14,9 @@ interface Scenario {
     int getCommitCount();
 
     void stop();
+
+    /** Adds faults of its own to the random ones of a round. */
+    default void injectFaults(SimulatedNetwork network) {}
 
     /** Checks the final rows of all replicas against what the clients were told. */
     void checkFinalLists(Map<String, String> lists);

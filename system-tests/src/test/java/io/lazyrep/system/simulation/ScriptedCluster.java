@@ -37,12 +37,14 @@ final class ScriptedCluster implements Scenario {
 
   private final Map<Session, SimulatedClient> clients = new HashMap<>();
   private final Map<Scheduler, LockingEngine> engines = new HashMap<>();
+  private final ClusterSimulation simulation;
   private final SimulatedNetwork network;
   private int connectionCount;
 
   /** Returns with {@link #HOME_ID} as the home, and only the table shows leased. */
   ScriptedCluster(Path directory) {
-    network = new ClusterSimulation(1, directory, random -> this).getNetwork();
+    simulation = new ClusterSimulation(1, directory, random -> this);
+    network = simulation.getNetwork();
     waitUntil(() -> clients.size() == Session.values().length);
     run(Session.FIXED_AT_HOME, "BEGIN", LockingStatement.formatLock(0), "ROLLBACK");
     network.runFor(SETTLING_TIME);
@@ -50,6 +52,10 @@ final class ScriptedCluster implements Scenario {
 
   SimulatedNetwork getNetwork() {
     return network;
+  }
+
+  long getEpoch() {
+    return simulation.getEpoch();
   }
 
   LockingEngine getHomeEngine() {

@@ -29,10 +29,13 @@ final class SimulatedClient implements ClientSocket {
   private static final int AUTHENTICATION_SASL_CONTINUE = 11;
 
   private final Scheduler scheduler;
+  private final SqlServer server;
   private final ClientConnection connection;
   private final Map<String, String> startupParameters;
   private final Runnable onClose;
   private Consumer<Result> callback;
+  private int processId;
+  private int secretKey;
   private String value = "";
   private String sqlState = "";
 
@@ -43,6 +46,7 @@ final class SimulatedClient implements ClientSocket {
       Consumer<SimulatedClient> onLogin,
       Runnable onClose) {
     this.scheduler = scheduler;
+    this.server = server;
     this.onClose = onClose;
     callback = result -> onLogin.accept(this);
     connection = server.accept(this);
@@ -62,6 +66,14 @@ final class SimulatedClient implements ClientSocket {
     write(output -> FrontendMessages.writeQuery(output, text));
   }
 
+  /** Sends a CancelRequest on a connection of its own. */
+  void cancelQuery() {
+    byte[] request =
+        WireFormat.toBytes(
+            output -> FrontendMessages.writeCancelRequest(output, processId, secretKey));
+    server.accept(new CancelSocket()).onBytes(Unpooled.wrappedBuffer(request));
+  }
+
   @Override
   public void send(ByteBuf bytes) {
     while (bytes.isReadable()) {
@@ -71,11 +83,23 @@ final class SimulatedClient implements ClientSocket {
         case 'R' -> authenticate(body.readInt(), body.toString(StandardCharsets.US_ASCII));
         case 'D' ->
             value = new String(WireFormat.readValues(body).get(0), StandardCharsets.US_ASCII);
-        case 'E' -> sqlState = ErrorFields.read(body).getSqlState();
+        case 'E' -> recordError(ErrorFields.read(body).getSqlState());
+        case 'K' -> {
+          processId = body.readInt();
+          secretKey = body.readInt();
+        }
         case 'Z' -> scheduler.execute(() -> callback.accept(new Result(value, sqlState)));
         default -> {}
       }
     }
+  }
+
+  /** The guard of a session reports an exception only to its client. */
+  private void recordError(String errorSqlState) {
+    if (errorSqlState.equals("XX000")) {
+      throw new AssertionError("the dispatcher has closed a session after an internal error");
+    }
+    sqlState = errorSqlState;
   }
 
   private void authenticate(int requestCode, String serverFirst) {
@@ -121,5 +145,26 @@ final class SimulatedClient implements ClientSocket {
   @Override
   public void close() {
     scheduler.execute(onClose);
+  }
+
+  private static final class CancelSocket implements ClientSocket {
+    @Override
+    public void send(ByteBuf bytes) {}
+
+    @Override
+    public ByteBuf allocateBuffer() {
+      return Unpooled.buffer();
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void setReading(boolean isReading) {}
+
+    @Override
+    public void close() {}
   }
 }
