@@ -114,7 +114,7 @@ class LeaseEpochTest {
       return CompletableFuture.completedFuture(null);
     }
     return cluster
-        .send(session, BEGIN + "; " + LockingStatement.formatLock(session.ordinal()))
+        .send(session, BEGIN + "; " + LockingStatement.formatLock(session == FIRST ? 1 : 2))
         .thenCompose(
             locked -> {
               CompletableFuture<Void> pause = new CompletableFuture<>();
