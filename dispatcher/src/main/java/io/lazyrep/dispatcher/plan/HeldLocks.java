@@ -146,6 +146,10 @@ final class HeldLocks implements LeaseTracker.Holder {
     if (transaction.hasStarted() && !transaction.hasLostAttempt()) {
       heldTables = transaction.hasEffects() ? plan.lockedTables() : TableSet.NONE;
     }
+    if (mayHoldLocks()) {
+      // A speculation can run before its batch is planned.
+      leases.addHolder(this);
+    }
   }
 
   /** Records the loss if {@code source} is the attempt whose locks the client relies on. */

@@ -1,8 +1,10 @@
 package io.lazyrep.system.simulation;
 
 import static io.lazyrep.system.simulation.ScriptedCluster.HOME_ID;
+import static io.lazyrep.system.simulation.ScriptedCluster.SETTLING_TIME;
 import static io.lazyrep.system.simulation.ScriptedCluster.Session.FIRST;
 import static io.lazyrep.system.simulation.ScriptedCluster.Session.FIXED_AT_HOME;
+import static io.lazyrep.system.simulation.ScriptedCluster.Session.FIXED_AWAY;
 import static io.lazyrep.system.simulation.ScriptedCluster.Session.OTHER_DISPATCHER;
 import static io.lazyrep.system.simulation.ScriptedCluster.Session.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,7 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Changes of the home in partial partitions, in virtual time. */
+/** Drains, and changes of the home in partial partitions, in virtual time. */
 class LeaseEpochTest {
   private static final String BEGIN = "BEGIN ISOLATION LEVEL READ COMMITTED";
   private static final Duration HOLD_TIME = Duration.ofMillis(50);
@@ -86,6 +88,19 @@ class LeaseEpochTest {
 
     assertThat(cluster.await(cluster.send(FIXED_AT_HOME, "ROLLBACK")).sqlState())
         .isEqualTo("40001");
+  }
+
+  /** A statement whose analysis is cached runs during its barrier. */
+  @Test
+  void drainWaitsForASpeculatedWrite() {
+    cluster.run(FIXED_AWAY, "BEGIN", ListStatement.formatAppend("a 1", "x"), "COMMIT");
+    network.runFor(SETTLING_TIME);
+    cluster.run(FIXED_AWAY, "BEGIN", ListStatement.formatAppend("a 1", "y"));
+    CompletableFuture<Result> lock = cluster.start(FIRST, LockingStatement.formatLock("a 1"));
+
+    assertThat(lock).isNotDone();
+    cluster.run(FIXED_AWAY, "COMMIT");
+    assertThat(cluster.await(lock)).isEqualTo(new Result("x,y,", ""));
   }
 
   private void cutLinks(String dispatcherId, String... replicaIds) {
