@@ -20,8 +20,7 @@ rows by them after netting, because a boundary between steps would depend on the
 Reasoned, not measured: writes of such a table take the general path, on the origin and in the applier, and their
 writesets are not merged outside UTC. Each row that a trigger captures costs two more calls of `current_setting`. Format 4 has the new step.
 
-The settings do not reach the keys of an index that is still being built
-concurrently, nor a replica that has missed that build.
+A [later fix](concurrent-index-gets-keys-in-utc.md) covers concurrent builds.
 
 The tests are `apply_time_zone_index_misses_row.py`, `apply_index_ignores_time_zone_of_routine.py`, `RowFallbackTest` and
 `LargeTransactionTest`.

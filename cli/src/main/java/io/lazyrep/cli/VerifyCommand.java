@@ -2,6 +2,7 @@ package io.lazyrep.cli;
 
 import io.lazyrep.cli.admin.ChecksumComparison;
 import io.lazyrep.cli.admin.ClusterClient;
+import io.lazyrep.cli.admin.ClusterStatus;
 import io.lazyrep.cli.admin.Polling;
 import io.lazyrep.cli.admin.ReplicaVerifier;
 import io.lazyrep.core.admin.ReplicaAdminRequest;
@@ -17,11 +18,11 @@ import picocli.CommandLine.Option;
 @Command(
     name = "verify",
     description = {
-      "Compares all replicas' checksums of each table or key range. Exit code 0 only if all are identical.",
+      "Compares all replicas' checksums of each table or key range. Exit code 0 only if all are identical, and no index is invalid.",
       "A replica that differs from the majority is taken out of service and rebuilt."
     })
 final class VerifyCommand implements Callable<Integer> {
-  private static final Duration REBUILD_REPLY_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
 
   @ArgGroup(multiplicity = "1")
   private ClusterLocation location = new ClusterLocation();
@@ -42,10 +43,18 @@ final class VerifyCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (ClusterClient client = new ClusterClient(location.readConfig())) {
       ChecksumComparison comparison = printComparison(client, Duration.ofSeconds(timeoutSeconds));
+      // An invalid index is no difference of the data, so it outvotes no replica.
+      List<String> invalidIndexes =
+          ClusterStatus.collect(
+                  client,
+                  REPLY_TIMEOUT,
+                  node -> comparison.checksumsByReplica().containsKey(node.id()))
+              .describeInvalidIndexes();
+      invalidIndexes.forEach(System.out::println);
       if (!skipsRebuild) {
         comparison.findOutvotedReplicas().forEach(id -> requestRebuild(client, id));
       }
-      return comparison.isIdentical() ? 0 : 1;
+      return comparison.isIdentical() && invalidIndexes.isEmpty() ? 0 : 1;
     }
   }
 
@@ -65,7 +74,7 @@ final class VerifyCommand implements Callable<Integer> {
   private static void requestRebuild(ClusterClient client, String replicaId) {
     var request = new ReplicaAdminRequest.Rebuild("its checksums differ from the majority's");
     var response = client.call(ReplicaAdminRequest.PROTOCOL, replicaId, request);
-    Polling.waitForAll(REBUILD_REPLY_TIMEOUT, List.of(response));
+    Polling.waitForAll(REPLY_TIMEOUT, List.of(response));
     System.out.println(
         Polling.takeResult(response).isPresent()
             ? replicaId

@@ -236,7 +236,7 @@ public final class ReplicaAgent {
     String progress = "applied version " + applied + " of " + Math.max(applied, committedVersion);
     String detail =
         isUp
-            ? (isLazy ? LAZY_DETAIL : "")
+            ? describeService()
             : problem.isEmpty()
                 ? progress
                 : progress + "; " + applyFailures.describeFailure() + problem;
@@ -247,6 +247,14 @@ public final class ReplicaAgent {
         false,
         applied,
         engine.getProcessId());
+  }
+
+  private String describeService() {
+    List<String> invalidIndexes = engine.listInvalidIndexes();
+    if (!invalidIndexes.isEmpty()) {
+      return NodeStatus.INVALID_INDEXES_PREFIX + String.join(", ", invalidIndexes);
+    }
+    return isLazy ? LAZY_DETAIL : "";
   }
 
   /** Returns why a serving replica cannot advance or answer calls, or an empty string. */

@@ -25,6 +25,7 @@ public record ClusterHealth(List<String> outages, List<String> warnings) {
       health.outages.add("No certifier quorum: reads and writes fail.");
     }
     health.assessDisks(status);
+    health.warnings.addAll(status.describeInvalidIndexes());
     for (Slot slot : status.listSlots()) {
       if (slot.invalidation() != null) {
         health.warnings.add(

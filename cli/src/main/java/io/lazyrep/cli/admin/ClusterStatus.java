@@ -140,6 +140,17 @@ public record ClusterStatus(@Nullable Long committedVersion, Lease lease, List<N
         .toList();
   }
 
+  /** Returns one sentence for each replica that has invalid indexes. */
+  public List<String> describeInvalidIndexes() {
+    return nodes.stream()
+        .filter(node -> node.status().detail().startsWith(NodeStatus.INVALID_INDEXES_PREFIX))
+        .map(
+            node ->
+                "%s has %s. They need REINDEX."
+                    .formatted(node.config().id(), node.status().detail()))
+        .toList();
+  }
+
   /** Returns the replication slots that the leader reports. */
   public List<Slot> listSlots() {
     return nodes.stream()

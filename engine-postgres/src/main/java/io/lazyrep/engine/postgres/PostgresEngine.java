@@ -388,7 +388,11 @@ public final class PostgresEngine implements Engine {
 
   @Override
   public CompletableFuture<EngineSnapshot> openSnapshot() {
-    return Objects.requireNonNull(run.database, "the engine has not started").openSnapshot();
+    // The status after a comparison is then at least as new as its version.
+    CompletableFuture<Void> refreshed = getExecutor().getInvalidIndexes().refreshNames();
+    return Objects.requireNonNull(run.database, "the engine has not started")
+        .openSnapshot()
+        .thenCombine(refreshed, (snapshot, done) -> snapshot);
   }
 
   @Override
@@ -444,6 +448,12 @@ public final class PostgresEngine implements Engine {
   public @Nullable String getCallFailure() {
     TransactionExecutor executor = run.executor;
     return executor == null ? null : executor.getServices().getAgentCalls().getWriteFailure();
+  }
+
+  @Override
+  public List<String> listInvalidIndexes() {
+    TransactionExecutor executor = run.executor;
+    return executor == null ? List.of() : executor.getInvalidIndexes().getIndexNames();
   }
 
   @Override

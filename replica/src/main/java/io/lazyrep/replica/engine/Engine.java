@@ -165,6 +165,14 @@ public interface Engine extends AutoCloseable {
   /** Clears {@link #getCallFailure} if its cause has ended. */
   default void recheckCallFailure() {}
 
+  /**
+   * Returns the names of indexes that are invalid because they have rejected a committed row. May
+   * be called from any thread.
+   */
+  default List<String> listInvalidIndexes() {
+    return List.of();
+  }
+
   /** The process id of a separate database server. May be called from any thread. */
   @Nullable Long getProcessId();
 

@@ -21,13 +21,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Refuses keys whose distances can overflow in a GiST or SP-GiST index. Whether they do depends on
  * the other entries, which differ between replicas, so the origin's own insertion proves nothing.
+ * Its query also makes {@code run_as_owner} refuse new rows while a constraint's index is invalid.
  */
 public final class IndexKeyVerifier {
   /** The inserted and updated rows of a table. */
   record NewRows(Table table, List<byte[]> images) {}
 
   private static final String BUILD_QUERY =
-      "SELECT convert_to(lazyrep_internal.build_extreme_key_condition($1::int8::oid), 'UTF8')";
+      """
+      SELECT convert_to(coalesce(lazyrep_internal.build_extreme_key_condition($1::int8::oid),
+        CASE WHEN lazyrep_internal.has_fallible_constraint($1::int8::oid) THEN 'false' END), 'UTF8')""";
 
   private final BackendConnection connection;
   private final Map<Long, Optional<String>> queries = new HashMap<>();

@@ -68,7 +68,8 @@ record CatalogRows(
               SELECT FROM lazyrep_internal.list_called_functions(expression) id WHERE id >= 16384)
               OR NOT lazyrep_internal.is_repeatable(expression))
             UNION ALL SELECT indrelid FROM pg_index
-              WHERE indrelid = ANY ($1) AND indrelid >= 16384 AND lazyrep_internal.has_fallible_keys(indexrelid)
+              WHERE indrelid = ANY ($1) AND indrelid >= 16384 AND (lazyrep_internal.has_fallible_keys(indexrelid)
+                OR (NOT indisready AND NOT lazyrep_internal.is_pending_index(indexrelid)))
             UNION ALL SELECT indrelid FROM pg_index WHERE indrelid = ANY ($1)
               AND coalesce(indexprs, indpred) IS NOT NULL AND lazyrep_internal.has_time_zone_index(indrelid)
             UNION ALL SELECT table_id FROM lazyrep_internal.index_changes WHERE runs_user_code

@@ -97,6 +97,7 @@ public final class ExecutionErrors {
   public static boolean isStorageFailure(PostgresException error) {
     return (error.getSqlState().equals("53100")
             || error.getSqlState().equals("58030")
+            || error.isFileAccessFailure()
             || error.isCorruptPage())
         && !error.getField('M').contains("pgsql_tmp")
         && !error.getField('R').equals("exec_stmt_raise");

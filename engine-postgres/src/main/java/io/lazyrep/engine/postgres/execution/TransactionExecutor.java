@@ -24,6 +24,7 @@ import io.lazyrep.engine.postgres.connection.Connector;
 import io.lazyrep.engine.postgres.connection.ExecutionErrors;
 import io.lazyrep.engine.postgres.database.ReplicatedDatabase;
 import io.lazyrep.engine.postgres.index.IndexChanges;
+import io.lazyrep.engine.postgres.index.InvalidIndexMonitor;
 import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.engine.postgres.pool.BackendPool;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
@@ -59,6 +60,7 @@ public final class TransactionExecutor {
   private final ServerMonitor monitor;
   private final BackendPool pool;
   private final IndexChanges indexChanges;
+  private final InvalidIndexMonitor invalidIndexes;
   private final TransactionServices services;
   private final SchemaChangeApplier schemaChanges;
   private final ReadGrouper readGrouper;
@@ -93,6 +95,7 @@ public final class TransactionExecutor {
             context.cluster(),
             failureHandler);
     indexChanges = database.createIndexChanges(catalogConnection, scheduler);
+    invalidIndexes = new InvalidIndexMonitor(catalogConnection, scheduler);
     services =
         new TransactionServices(
             context, connector, database, pool, monitor, indexChanges::onBlocker, schemaFacts);
@@ -133,6 +136,7 @@ public final class TransactionExecutor {
                         ignored -> {
                           executor.pool.updateLogins(executor.services.getRoleDefaults());
                           database.startEarlyApplies();
+                          executor.invalidIndexes.startPolling();
                           return executor;
                         }));
   }
@@ -329,6 +333,10 @@ public final class TransactionExecutor {
     services.getBlockerResolver().close();
     sharing.close();
     pool.close();
+  }
+
+  public InvalidIndexMonitor getInvalidIndexes() {
+    return invalidIndexes;
   }
 
   public TransactionServices getServices() {

@@ -38,6 +38,7 @@ public final class SchemaInstaller {
           "side-effects.sql",
           "repeatability.sql",
           "index-builds.sql",
+          "invalid-indexes.sql",
           "value-checks.sql",
           "ddl-replay.sql",
           "temporary-names.sql",

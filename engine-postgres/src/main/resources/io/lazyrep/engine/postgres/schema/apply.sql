@@ -121,11 +121,22 @@ BEGIN
         WHERE attrelid = table_id AND attgenerated = 's' AND NOT lazyrep_internal.is_repeatable(adbin));
 END $$;
 
--- Whether an error comes from the state of the server, and not from an expression. A function can
--- raise any SQLSTATE, which the first line of the error's context then shows.
+-- Whether an error is known to come from the state of the server, so that no other attempt can help. A
+-- function can raise any SQLSTATE, which the first line of the error's context then shows.
 CREATE OR REPLACE FUNCTION lazyrep_internal.is_server_error(sql_state text, context text) RETURNS boolean
 LANGUAGE sql AS $$
     SELECT sql_state ~ '^(08|40|5[378]|55P03|XX00[12])' AND split_part(context, E'\n', 1) !~ ' at RAISE$'
+$$;
+
+-- Whether an error is known to come from an expression or a constraint. Only then may a replica omit a
+-- check or invalidate an index. The server reports a failed system call whose errno it does not list, such
+-- as EDQUOT or EROFS, with XX000, 42501 or 42809.
+CREATE OR REPLACE FUNCTION lazyrep_internal.is_expression_error(sql_state text, message text, context text)
+RETURNS boolean LANGUAGE sql AS $$
+    SELECT CASE WHEN split_part(context, E'\n', 1) ~ ' at RAISE$' THEN true
+        WHEN sql_state ~ '^(XX000|42501|42809)$' AND message ~ '^could not .*: ' THEN false
+        WHEN sql_state = 'XX000' THEN context ~ '(PL/pgSQL|SQL) function (?!lazyrep_)'
+        ELSE sql_state ~ '^(0[9A]|2|3|4[24]|54|55000|P0)' END
 $$;
 
 -- Whether the statement fails if index_id is the only index of its table that gets entries. It has no
@@ -144,19 +155,17 @@ BEGIN
     RAISE 'rolling back';
 EXCEPTION WHEN OTHERS OR assert_failure OR query_canceled THEN
     GET STACKED DIAGNOSTICS context = PG_EXCEPTION_CONTEXT;
-    IF lazyrep_internal.is_server_error(SQLSTATE, context) THEN
+    IF NOT lazyrep_internal.is_expression_error(SQLSTATE, SQLERRM, context) THEN
         RAISE;
     END IF;
-    -- Equal column values in a constraint's index mean that this replica has other rows than the origin.
-    IF SQLSTATE IN ('23505', '23P01')
-        AND (SELECT coalesce(indexprs, indpred) IS NULL FROM pg_index WHERE indexrelid = index_id)
-    THEN
+    -- Equal keys that every replica computes alike mean that this one has other rows than the origin.
+    IF SQLSTATE IN ('23505', '23P01') AND NOT lazyrep_internal.has_fallible_expression(index_id) THEN
         RAISE;
     END IF;
     IF NOT has_succeeded AND NOT lazyrep_internal.can_invalidate_index(index_id) THEN
         RAISE;
     ELSIF NOT has_succeeded THEN
-        RAISE WARNING 'invalidating index %, which rejects a row: %', index_id::regclass, SQLERRM;
+        RAISE WARNING 'index % rejects a committed row: %', index_id::regclass, SQLERRM;
     END IF;
     RETURN NOT has_succeeded;
 END $$;
@@ -176,6 +185,8 @@ DECLARE
         UNION SELECT conkey[1] FROM pg_constraint WHERE conrelid = table_id AND contype = 'n' AND NOT convalidated);
     statistics_ids oid[] := ARRAY(SELECT oid FROM pg_statistic_ext WHERE stxrelid = table_id);
     index_ids oid[];
+    rejecting_id oid;
+    rebuilt_ids oid[] := '{}';
     context text;
 BEGIN
     SELECT relchecks, relispartition INTO STRICT saved FROM pg_class WHERE oid = table_id;
@@ -191,7 +202,7 @@ BEGIN
         EXCEPTION WHEN OTHERS OR assert_failure OR query_canceled THEN
             GET STACKED DIAGNOSTICS context = PG_EXCEPTION_CONTEXT;
             -- The agent disables the pending indexes, and then repeats the batch.
-            IF lazyrep_internal.is_server_error(SQLSTATE, context) OR EXISTS (
+            IF NOT lazyrep_internal.is_expression_error(SQLSTATE, SQLERRM, context) OR EXISTS (
                 SELECT FROM lazyrep_internal.list_pending_indexes() WHERE indrelid = table_id AND indisready)
             THEN
                 RAISE;
@@ -204,8 +215,15 @@ BEGIN
             IF index_ids = '{}' THEN
                 RAISE;
             END IF;
-            UPDATE pg_index SET indisvalid = false, indisready = false WHERE indexrelid = ANY (index_ids);
-            PERFORM lazyrep_internal.invalidate_table(table_id);
+            FOREACH rejecting_id IN ARRAY index_ids LOOP
+                -- The key of an aborted or deleted row can be the cause, also in an inner page after VACUUM.
+                IF rejecting_id <> ALL (rebuilt_ids) AND lazyrep_internal.has_fallible_keys(rejecting_id) THEN
+                    rebuilt_ids := array_append(rebuilt_ids, rejecting_id);
+                    PERFORM lazyrep_internal.rebuild_or_invalidate_index(rejecting_id, settings);
+                ELSE
+                    PERFORM lazyrep_internal.invalidate_index(rejecting_id);
+                END IF;
+            END LOOP;
         END;
     END LOOP;
     UPDATE pg_attribute SET attnotnull = true WHERE attrelid = table_id AND attnum = ANY (not_null_columns);
@@ -268,13 +286,9 @@ DECLARE
     has_result boolean := false;
     result bytea;
 BEGIN
-    -- Only the derivation of conflict keys is a query, so this refuses a write before its commit.
+    -- Only the checks of a writeset on its origin are queries, so this refuses a write before its commit.
     IF is_query THEN
-        PERFORM lazyrep_internal.refuse(
-            format('index %s is invalid, so it enforces no constraint', indexrelid::regclass),
-            'Make its functions immutable, then use REINDEX.')
-        FROM pg_index WHERE indrelid = table_id AND NOT indisready AND (indisunique OR indisexclusion)
-            AND NOT lazyrep_internal.is_pending_index(indexrelid);
+        PERFORM lazyrep_internal.require_enforced_indexes(table_id);
     END IF;
     SELECT relowner, relacl, relforcerowsecurity, relnamespace INTO STRICT saved
     FROM pg_class WHERE oid = table_id;

@@ -68,43 +68,18 @@ BEGIN
     WHERE oid IN (first_id, second_id);
 END $$;
 
--- Whether a replica may serve while the index is invalid. If it enforces a constraint, that needs the
--- refusal of writes by run_as_owner, which only a table with derived conflict keys gets.
-CREATE OR REPLACE FUNCTION lazyrep_internal.can_invalidate_index(index_id oid) RETURNS boolean
-LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    RETURN (SELECT NOT (indisunique OR indisexclusion) OR coalesce(indexprs, indpred) IS NOT NULL
-        OR lazyrep_internal.has_fallible_keys(index_id) FROM pg_index WHERE indexrelid = index_id);
-END $$;
-
 -- Builds again the indexes of the table that this transaction has written, under the settings of its last
 -- DDL. One that rejects a row becomes invalid until REINDEX.
 CREATE OR REPLACE FUNCTION lazyrep_internal.rebuild_own_indexes(table_id oid) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
     settings jsonb := nullif(current_setting('lazyrep_internal.replayed_settings', true), '');
-    index_id regclass;
-    context text;
 BEGIN
-    FOR index_id IN
+    PERFORM lazyrep_internal.rebuild_or_invalidate_index(index_id, settings) FROM unnest(ARRAY(
         SELECT indexrelid FROM pg_index i JOIN pg_class c ON c.oid = indexrelid
         WHERE indrelid = table_id AND relkind = 'i'
             AND (lazyrep_internal.is_own_row(i.tableoid, i.ctid, i.xmin)
-                OR lazyrep_internal.is_own_row(c.tableoid, c.ctid, c.xmin))
-    LOOP
-        BEGIN
-            PERFORM lazyrep_internal.rebuild_index(index_id, settings);
-        EXCEPTION WHEN OTHERS OR assert_failure OR query_canceled THEN
-            GET STACKED DIAGNOSTICS context = PG_EXCEPTION_CONTEXT;
-            IF lazyrep_internal.is_server_error(SQLSTATE, context) THEN
-                RAISE;
-            END IF;
-            RAISE WARNING 'invalidating index %, which rejects a row: %', index_id, SQLERRM;
-            UPDATE pg_index SET indisvalid = false, indisready = false WHERE indexrelid = index_id;
-            -- The update invalidates the cached plans that use the index.
-            UPDATE pg_class SET relchecks = relchecks WHERE oid = table_id;
-        END;
-    END LOOP;
+                OR lazyrep_internal.is_own_row(c.tableoid, c.ctid, c.xmin)))) index_id;
 END $$;
 
 -- Runs DDL while the named tables have empty files and every user function returns NULL. No stored
@@ -175,18 +150,16 @@ DECLARE
     column_counts smallint[] := ARRAY(
         SELECT (SELECT relnatts FROM pg_class WHERE oid = to_regclass(null_columns[entry][1]))
         FROM generate_subscripts(null_columns, 1) entry);
-    failure text;
     context text;
 BEGIN
     BEGIN
         PERFORM lazyrep_internal.run_checked_ddl(settings, statement);
     EXCEPTION WHEN OTHERS OR assert_failure OR query_canceled THEN
         GET STACKED DIAGNOSTICS context = PG_EXCEPTION_CONTEXT;
-        IF is_trial OR lazyrep_internal.is_server_error(SQLSTATE, context) THEN
+        IF is_trial OR NOT lazyrep_internal.is_expression_error(SQLSTATE, SQLERRM, context) THEN
             RAISE;
         END IF;
-        failure := SQLERRM;
-        RAISE WARNING 'repeating a schema change without its checks: %', failure;
+        RAISE WARNING 'repeating a schema change without its checks: %', SQLERRM;
         PERFORM lazyrep_internal.run_unchecked_ddl(settings, statement, table_names);
     END;
     PERFORM lazyrep_set_config('lazyrep_internal.replayed_settings', settings::text, true);
@@ -198,13 +171,6 @@ BEGIN
             PERFORM lazyrep_internal.set_missing_value(null_columns[entry][1]::regclass, null_columns[entry][2], NULL);
         END IF;
     END LOOP;
-    IF failure IS NOT NULL AND EXISTS (
-        SELECT FROM pg_index WHERE NOT indisready AND lazyrep_internal.is_own_row(tableoid, ctid, xmin)
-            AND NOT lazyrep_internal.is_pending_index(indexrelid)
-            AND NOT lazyrep_internal.can_invalidate_index(indexrelid))
-    THEN
-        RAISE 'the index of a constraint cannot be built: %', failure;
-    END IF;
 END $$;
 
 -- Follows a start of the engine. A crash and a base backup keep the temporary objects of sessions that no

@@ -106,6 +106,10 @@ BEGIN
         END IF;
         PERFORM lazyrep_internal.check_dropped_references();
         PERFORM lazyrep_internal.check_capture_order();
+        -- The agent checks this only for a writeset without DDL.
+        PERFORM lazyrep_internal.require_enforced_indexes(written_id)
+        FROM (SELECT DISTINCT e.relation_id FROM lazyrep_internal.own_events e
+            WHERE e.kind = 'K' OR (e.kind IN ('b', 't') AND e.second_value IS NOT NULL)) tables (written_id);
         -- The transaction can have become read-only, so these events are not stored.
         RETURN QUERY SELECT 'N'::"char", t.oid, last_command,
             lazyrep_internal.encode_fields(nspname, relname), NULL::bytea

@@ -85,12 +85,21 @@ EXCEPTION WHEN SQLSTATE 'LZ002' THEN
 END $$;
 
 -- Returns the result of a query on all rows of table_id. The owner can be subject to forced row security,
--- or lack a privilege, also one that an index or statistics expression needs.
+-- or lack a privilege, also one that an index or statistics expression needs. A function of such an expression
+-- can also need the search_path of a client.
 CREATE OR REPLACE FUNCTION lazyrep_internal.scan_table(table_id oid, query text)
 RETURNS TABLE (row_id tid, row_xmax xid, value bytea) LANGUAGE plpgsql @ALLOW_VIEWS@ AS $$
+DECLARE
+    context text;
 BEGIN
     RETURN QUERY SELECT * FROM lazyrep_internal.query_as_owner(table_id, query, 0, false);
-EXCEPTION WHEN insufficient_privilege THEN
+EXCEPTION WHEN undefined_function OR undefined_table OR undefined_object THEN
+    GET STACKED DIAGNOSTICS context = PG_EXCEPTION_CONTEXT;
+    IF context !~ 'SQL function (?!lazyrep_)' THEN
+        RAISE;
+    END IF;
+    RETURN QUERY SELECT * FROM lazyrep_internal.scan_without_indexes(table_id, query);
+WHEN insufficient_privilege THEN
     IF current_setting('transaction_read_only')::boolean THEN
         PERFORM lazyrep_internal.refuse(
             format('a read-only transaction cannot replicate its locks in table %s, whose owner cannot read every row',
