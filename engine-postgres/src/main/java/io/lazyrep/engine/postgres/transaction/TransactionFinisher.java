@@ -84,6 +84,9 @@ final class TransactionFinisher {
   void writeStatements(int operationCount) {
     TransactionCapture capture = effects.getCapture();
     if (capture != null && effects.needsExtraction()) {
+      if (effects.hasSessionEffects() || StatementTimeouts.hasTimeout(transaction.getSettings())) {
+        StatementTimeouts.enqueueSuspension(backend.connection);
+      }
       effects.getTrace().start();
       if (effects.getReachableCode().mayHaveDeferredTriggers()) {
         writer.getSnapshotCheck().addDeferredTriggers(start.isPinned());
@@ -92,6 +95,9 @@ final class TransactionFinisher {
       capture.enqueueDeferredChecks(backend.connection);
       effects.getTrace().stop();
       extraction = capture.enqueueExtraction(backend.connection);
+      if (effects.hasSessionEffects()) {
+        StatementTimeouts.enqueueResumption(backend.connection);
+      }
     }
     if (effects.hasSessionEffects()) {
       sessionProbe = effects.getSettingTracker().enqueueProbe();
