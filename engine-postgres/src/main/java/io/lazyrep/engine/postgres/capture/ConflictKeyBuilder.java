@@ -14,6 +14,7 @@ import io.lazyrep.engine.postgres.catalog.Catalog;
 import io.lazyrep.engine.postgres.catalog.Table;
 import io.lazyrep.engine.postgres.catalog.TableKeys.KeyDefinition;
 import io.lazyrep.engine.postgres.catalog.TableKeys.ReferenceableKey;
+import io.lazyrep.engine.postgres.catalog.TableName;
 import io.lazyrep.engine.postgres.changes.CaptureErrors;
 import io.lazyrep.engine.postgres.changes.RowImage;
 import io.lazyrep.engine.postgres.changes.Step;
@@ -101,6 +102,9 @@ final class ConflictKeyBuilder {
     memberLocks = new MemberLocks(catalog, events, changesSchema, leasedTables);
     addTableLocks(events, statementVersions, leasedTables);
     addExclusiveReadLocks(events, changesSchema, leasedTables);
+    if (changesSchema) {
+      addCreatedTables(events);
+    }
     for (CaptureEvent event : events) {
       if (event.kind() == CaptureEvent.MAINTENANCE_LOCK) {
         Optional.ofNullable(catalog.findRootName(event.relationOid()))
@@ -206,6 +210,21 @@ final class ConflictKeyBuilder {
               || !memberLocks.isLockedSeparately(oid, rootName))) {
         // A routine can have locked it. The earlier readers have run at home, or were drained.
         lockTable(name, Long.MAX_VALUE);
+      }
+    }
+  }
+
+  /**
+   * An older snapshot can name a new table, and shows it as empty. So its creation is an access,
+   * with which a later lock or truncation conflicts. The table can be the root of a new tree.
+   */
+  private void addCreatedTables(List<CaptureEvent> events) {
+    for (CaptureEvent event : events) {
+      if (event.kind() == CaptureEvent.TABLE_NAME
+          && catalog.findName(event.relationOid()) == null) {
+        String name = new TableName(event.getText(0), event.getText(1)).toString();
+        getAccess(name);
+        getAccess(Catalog.getRootMemberName(name));
       }
     }
   }

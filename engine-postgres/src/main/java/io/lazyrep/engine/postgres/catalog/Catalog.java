@@ -101,7 +101,7 @@ public final class Catalog {
       roots = new HashMap<>();
       for (Map.Entry<Long, String> member : treeRootNames.entrySet()) {
         roots.put(String.valueOf(findName(member.getKey())), member.getValue());
-        roots.put(member.getValue() + ROOT_MEMBER_SUFFIX, member.getValue());
+        roots.put(getRootMemberName(member.getValue()), member.getValue());
       }
       rootsByMemberName = roots;
     }
@@ -144,7 +144,12 @@ public final class Catalog {
       return null;
     }
     String name = table.name().toString();
-    return name.equals(table.rootName()) ? name + ROOT_MEMBER_SUFFIX : name;
+    return name.equals(table.rootName()) ? getRootMemberName(name) : name;
+  }
+
+  /** Returns the {@code TableAccess} name for the own rows of the root of an inheritance tree. */
+  public static String getRootMemberName(String rootName) {
+    return rootName + ROOT_MEMBER_SUFFIX;
   }
 
   /** Counts the members of a tree for which {@link #findMemberName} has a result. */

@@ -340,6 +340,7 @@ BEGIN
         END IF;
     END IF;
     FOREACH table_id IN ARRAY copied_tables LOOP
+        PERFORM lazyrep_internal.lock_scanned_table(table_id);
         PERFORM lazyrep_internal.record_all_rows(table_id);
     END LOOP;
     PERFORM lazyrep_internal.record_agent_statement('SELECT lazyrep_internal.end_table_copies()')

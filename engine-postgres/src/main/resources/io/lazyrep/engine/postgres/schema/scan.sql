@@ -142,6 +142,16 @@ BEGIN
     END IF;
 END $$;
 
+-- Must precede a scan whose result feeds the log or a check. A scan reads the transaction's snapshot, and its rollback
+-- releases its lock. This lock remains, so the table is certified as queried. After a rewrite, the snapshot has every row.
+CREATE OR REPLACE FUNCTION lazyrep_internal.lock_scanned_table(table_id oid) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT EXISTS (SELECT FROM lazyrep_internal.own_events WHERE kind = 'W' AND relation_id = table_id) THEN
+        EXECUTE format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE', table_id::regclass);
+    END IF;
+END $$;
+
 -- Returns the image of each row of the table.
 CREATE OR REPLACE FUNCTION lazyrep_internal.scan_images(table_id oid) RETURNS SETOF bytea
 LANGUAGE sql AS $$

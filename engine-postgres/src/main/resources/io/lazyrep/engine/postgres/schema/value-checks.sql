@@ -69,6 +69,7 @@ BEGIN
         IF candidate.relkind = 'r' THEN
             BEGIN
                 EXECUTE format('LOCK TABLE ONLY %s IN SHARE MODE', candidate.table_id);
+                PERFORM lazyrep_internal.lock_scanned_table(candidate.table_id);
             EXCEPTION WHEN syntax_error OR undefined_table OR invalid_schema_name THEN
                 IF pg_relation_filenode(candidate.table_id) IS NOT NULL THEN
                     RAISE serialization_failure USING MESSAGE = format(
