@@ -75,6 +75,9 @@ public final class CodeIndex {
    * @param mayFireLockingCode whether it can write, and any trigger or other implicit code in the
    *     schema has a locking clause or {@code LOCK TABLE}
    * @param executesData whether data can supply dynamic SQL of the code that it names
+   * @param mayShareKeys whether it can reach {@code FOR KEY SHARE}
+   * @param mayChangeRows whether it can update or delete a row, and so fire a trigger that skips it
+   * @param mayUpsertConditionally whether it can reach {@code ON CONFLICT DO UPDATE ... WHERE}
    */
   public record LockUse(
       boolean catchesLockTimeout,
@@ -82,7 +85,10 @@ public final class CodeIndex {
       boolean locksTable,
       boolean mayLockRows,
       boolean mayFireLockingCode,
-      boolean executesData) {}
+      boolean executesData,
+      boolean mayShareKeys,
+      boolean mayChangeRows,
+      boolean mayUpsertConditionally) {}
 
   /**
    * Returns a name and a text that it stands for. The empty name stands for the routines that a
@@ -106,6 +112,7 @@ public final class CodeIndex {
           THEN 'pg_sequences' END,
         CASE WHEN ev_action::text ~ ':waitPolicy [12] ' THEN 'NOWAIT' END,
         CASE WHEN strpos(ev_action::text, ':hasForUpdate true ') > 0 THEN 'FOR SHARE' END,
+        CASE WHEN strpos(ev_action::text, ':strength 1 ') > 0 THEN 'FOR KEY SHARE' END,
         (SELECT string_agg(DISTINCT concat_ws(' ',
            CASE WHEN refobjsubid = -1 THEN 'ctid' END,
            CASE refclassid
@@ -293,6 +300,8 @@ public final class CodeIndex {
     boolean showsAllSettings = search.traits.contains(CodeWords.Trait.SHOWS_ALL_SETTINGS);
     boolean namedCodeExecutesData = search.traits.contains(CodeWords.Trait.EXECUTES_DATA);
     search.traits.addAll(implicitCode.traits);
+    boolean hasUnreadCode =
+        search.hasDynamicSql() || search.traits.contains(CodeWords.Trait.HAS_UNINDEXED_CODE);
     if (profile.kind() != StatementKind.SET && profile.kind() != StatementKind.SHOW) {
       search.settingNames.addAll(implicitCode.settingNames);
     }
@@ -323,7 +332,12 @@ public final class CodeIndex {
             search.traits.contains(CodeWords.Trait.LOCKS_TABLE),
             mayLockRows,
             mayWrite && implicitCode.traits.contains(CodeWords.Trait.TAKES_LOCKS),
-            namedCodeExecutesData));
+            namedCodeExecutesData,
+            search.traits.contains(CodeWords.Trait.SHARES_KEYS),
+            mayLockRows && (hasUnreadCode || search.traits.contains(CodeWords.Trait.CHANGES_ROWS)),
+            mayLockRows
+                && (hasUnreadCode
+                    || search.traits.contains(CodeWords.Trait.HAS_CONDITIONAL_UPSERT))));
   }
 
   private static String readText(Row row, int index) {

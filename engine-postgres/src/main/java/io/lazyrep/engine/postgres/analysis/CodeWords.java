@@ -21,6 +21,12 @@ final class CodeWords {
     OBSERVES_LOCKS,
     /** It has a locking clause or a {@code LOCK TABLE}. */
     TAKES_LOCKS,
+    /** It has {@code FOR KEY SHARE}. */
+    SHARES_KEYS,
+    /** It can update or delete a row. */
+    CHANGES_ROWS,
+    /** It has {@code ON CONFLICT DO UPDATE ... WHERE}. */
+    HAS_CONDITIONAL_UPSERT,
     READS_ANY_SEQUENCE,
     NAMES_SEQUENCE_COLUMN,
     /**
@@ -84,6 +90,10 @@ final class CodeWords {
   private final Set<Trait> traits = EnumSet.noneOf(Trait.class);
   private final List<String> strings = new ArrayList<>();
   private final int depth;
+
+  /** Whether the statement of the current token has had {@code DO UPDATE}. */
+  private boolean isInUpsert;
+
   private @Nullable CodeWords wordsOfStrings;
 
   private CodeWords(List<String> texts, int depth) {
@@ -152,6 +162,8 @@ final class CodeWords {
         Trait.CATCHES_LOCK_TIMEOUT,
         (previous.equals("when") || previous.equals("or"))
             && LOCK_TIMEOUT_CONDITIONS.contains(token.value()));
+    isInUpsert =
+        (isInUpsert || (previous.equals("do") && token.isWord("update"))) && !token.isSymbol(";");
     if (token.type() == Token.Type.STRING) {
       addTrait(Trait.MAKES_ADDRESS, RowAddresses.occursIn(token.value()));
       if (previous.equals("(") && getValue(tokens, index - 2).equals("current_setting")) {
@@ -181,7 +193,13 @@ final class CodeWords {
         // In a string, the words can be data. The trace reports them if they run.
         case "show" ->
             addTrait(Trait.SHOWS_ALL_SETTINGS, depth == 0 && ShowAll.startsAt(tokens, index));
-        case "insert", "update", "delete", "merge", "copy" -> traits.add(Trait.HAS_DML);
+        case "insert", "copy" -> traits.add(Trait.HAS_DML);
+        case "update", "delete", "merge" -> {
+          traits.add(Trait.HAS_DML);
+          addTrait(Trait.CHANGES_ROWS, !previous.equals("for") && !previous.equals("key"));
+        }
+        case "where" -> addTrait(Trait.HAS_CONDITIONAL_UPSERT, isInUpsert);
+        case "share" -> addTrait(Trait.SHARES_KEYS, previous.equals("key"));
         case "query_to_xml", "table_to_xml" ->
             traits.addAll(List.of(Trait.HAS_DYNAMIC_SQL, Trait.EXECUTES_DATA));
         case "pg_sequences", "pg_sequence_last_value", "pg_get_sequence_data" ->

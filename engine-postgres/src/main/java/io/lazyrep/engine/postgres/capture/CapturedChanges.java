@@ -65,6 +65,7 @@ public final class CapturedChanges {
   private boolean keepsLocks;
   private boolean comparesKeys = true;
   private TableSet leasedTables = TableSet.NONE;
+  private ExplicitLocks explicitLocks = ExplicitLocks.NONE;
   private Function<Command.AddPart, Command> partWrapper = part -> part;
 
   /** {@code initialCatalog} is the schema before the transaction's first write. */
@@ -115,6 +116,15 @@ public final class CapturedChanges {
   public void setLease(TableSet tables, Function<Command.AddPart, Command> wrapper) {
     leasedTables = tables;
     partWrapper = wrapper;
+  }
+
+  public void setExplicitLocks(ExplicitLocks locks) {
+    explicitLocks = locks;
+  }
+
+  /** Whether it has truncated a table. */
+  public boolean hasTruncation() {
+    return events.stream().anyMatch(event -> event.kind() == CaptureEvent.TRUNCATE);
   }
 
   /** Tells whether the transaction stays open while its writeset is built, and until its commit. */
@@ -303,7 +313,13 @@ public final class CapturedChanges {
     }
     ConflictKeyBuilder keys =
         new ConflictKeyBuilder(
-            catalog, events, changesSchema, snapshotVersion, statementVersions, leasedTables);
+            catalog,
+            events,
+            changesSchema,
+            snapshotVersion,
+            statementVersions,
+            leasedTables,
+            explicitLocks);
     List<Step> allSteps = new ArrayList<>(steps.build().steps());
     allSteps.addAll(callEffects.getSequenceBounds());
     return new Draft(
@@ -487,7 +503,13 @@ public final class CapturedChanges {
           .filter(event -> event.kind() == CaptureEvent.INDEX_SETTINGS)
           .forEach(input::add);
       return new ConflictKeyBuilder(
-          catalog, input, expectedHash != null, snapshotVersion, statementVersions, leasedTables);
+          catalog,
+          input,
+          expectedHash != null,
+          snapshotVersion,
+          statementVersions,
+          leasedTables,
+          explicitLocks);
     }
 
     @Override

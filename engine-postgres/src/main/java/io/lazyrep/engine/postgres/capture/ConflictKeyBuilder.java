@@ -68,7 +68,17 @@ final class ConflictKeyBuilder {
     /** The row keys of explicit locks, without those of the rows that are written afterwards. */
     final LongOpenHashSet unwrittenRowKeys = new LongOpenHashSet(0);
 
+    /** Whether a locking clause can have locked one of its rows, written afterwards or not. */
+    boolean hasLockClause;
+
+    /** Whether its keys are certified although its mode is exclusive. */
+    boolean keepsKeys;
+
     final ScopeSet scopes = new ScopeSet();
+
+    boolean needsKeys() {
+      return mode != TableAccess.Mode.EXCLUSIVE || keepsKeys;
+    }
 
     void raiseToWrite() {
       mode = mode == TableAccess.Mode.EXCLUSIVE ? mode : TableAccess.Mode.WRITE;
@@ -80,6 +90,7 @@ final class ConflictKeyBuilder {
   private final IndexSettingsHistory indexSettings;
   private final Map<String, Access> accesses = new LinkedHashMap<>();
   private final MemberLocks memberLocks;
+  private final ExplicitLocks explicitLocks;
   private final List<CaptureEvent> keyedEvents = new ArrayList<>();
   private final IdentityHashMap<byte[], RowImage> derivedRecords = new IdentityHashMap<>(0);
 
@@ -95,8 +106,10 @@ final class ConflictKeyBuilder {
       boolean changesSchema,
       long snapshotVersion,
       Map<String, Long> statementVersions,
-      TableSet leasedTables) {
+      TableSet leasedTables,
+      ExplicitLocks explicitLocks) {
     this.catalog = catalog;
+    this.explicitLocks = explicitLocks;
     this.snapshotVersion = snapshotVersion;
     indexSettings = new IndexSettingsHistory(events);
     memberLocks = new MemberLocks(catalog, events, changesSchema, leasedTables);
@@ -135,7 +148,8 @@ final class ConflictKeyBuilder {
   /**
    * DDL sees the latest rows under its lock, so only writesets after its start conflict, and in a
    * leased table none. A query sees the snapshot instead, so a table that one has used must be
-   * unchanged since then.
+   * unchanged since then. A lock that has preceded the snapshot conflicts only with other table
+   * locks, and with the locks of the transaction's own rows.
    */
   private void addTableLocks(
       List<CaptureEvent> events, Map<String, Long> statementVersions, TableSet leasedTables) {
@@ -158,10 +172,12 @@ final class ConflictKeyBuilder {
               leasedTables.contains(rootName) && writeProtectedOids.contains(event.relationOid());
           getAccess(rootName).raiseToWrite();
           getAccess(rootName).scopes.addWholeTable();
+          boolean isLeading = excludesWriters && explicitLocks.leadingTables().contains(rootName);
+          getAccess(rootName).keepsKeys |= isLeading;
           lockRelation(
               event.relationOid(),
               rootName,
-              (ignoresRows || excludesWriters) && version > 0
+              isLeading || ((ignoresRows || excludesWriters) && version > 0)
                   ? Long.MAX_VALUE
                   : Math.max(version, snapshotVersion));
         }
@@ -342,6 +358,9 @@ final class ConflictKeyBuilder {
         (rootName, access) -> {
           access.sharedKeys.removeAll(access.exclusiveKeys);
           if (!access.unwrittenRowKeys.isEmpty()) {
+            access.sharedKeys.add(LockMarker.getUnwrittenRowKey(rootName));
+          }
+          if (access.hasLockClause || !access.unwrittenRowKeys.isEmpty()) {
             access.sharedKeys.add(LockMarker.getKey(rootName));
           }
           tables.add(
@@ -364,21 +383,26 @@ final class ConflictKeyBuilder {
       OptionalLong reference = hashKey(key, newRecord);
       if (reference.isPresent()
           && (key.isLossy() || !reference.equals(hashKey(key, oldRecord)))
-          && !isExclusive(key.rootName())) {
+          && getAccess(key.rootName()).needsKeys()) {
         getAccess(key.rootName()).sharedKeys.add(reference.getAsLong());
       }
     }
     Access access = getAccess(table.rootName());
-    if (access.mode == TableAccess.Mode.EXCLUSIVE || addMemberAccess(table.oid())) {
+    if (!access.needsKeys() || addMemberAccess(table.oid())) {
       return;
     }
+    TableSet clauseTables =
+        event.kind() == CaptureEvent.FOR_KEY_SHARE
+            ? explicitLocks.keyShareTables()
+            : explicitLocks.lockClauseTables();
+    access.hasLockClause |= event.first() != null && clauseTables.contains(table.rootName());
     if (event.kind() == CaptureEvent.FOR_UPDATE) {
       addReferenceableKeys(table, oldRecord, access.exclusiveKeys);
     } else if (event.kind() == CaptureEvent.FOR_KEY_SHARE
         && addReferenceableKeys(table, oldRecord, access.sharedKeys)) {
       return;
     }
-    access.mode = TableAccess.Mode.WRITE;
+    access.raiseToWrite();
     byte[] oldImage = event.first();
     byte[] newImage = event.second();
     if (event.isRowWrite()) {

@@ -36,6 +36,7 @@ public final class BackendConnection {
   private final Channel channel;
   private final ReplyRouter router;
   private final StatementCache statements = new StatementCache(STATEMENT_CACHE_CAPACITY);
+  private final SnapshotUse snapshotUse = new SnapshotUse();
   private @Nullable ByteBuf output;
 
   private long segment;
@@ -122,6 +123,7 @@ public final class BackendConnection {
   public CompletableFuture<QueryResult> executeScript(String sql) {
     ResultCollector collector = new ResultCollector(null, 'Z');
     FrontendMessages.writeQuery(addRequest(Request.QUERY, collector), encodeUtf8(sql));
+    snapshotUse.addQuery();
     stopIdleTimer();
     flush();
     return collector.getFuture();
@@ -154,6 +156,7 @@ public final class BackendConnection {
     // The portal remains after a failure inside a savepoint, so it is closed before its use.
     writeClose('P', INTERNAL_PORTAL, ReplyHandler.IGNORE);
     ByteBuf buffer = addRequest(Request.BIND, handler);
+    snapshotUse.addBind(statementName);
     int lengthIndex = WireFormat.beginMessage(buffer, 'B');
     WireFormat.writeString(buffer, INTERNAL_PORTAL);
     WireFormat.writeString(buffer, statementName);
@@ -236,17 +239,20 @@ public final class BackendConnection {
   public void writeParse(
       String name, String text, List<Integer> parameterTypes, ReplyHandler handler) {
     FrontendMessages.writeParse(addRequest(Request.PARSE, handler), name, text, parameterTypes);
+    snapshotUse.addParse(name, text);
   }
 
   /** Writes a Query message whose {@code text} has one char for each byte. It ends no segment. */
   public void writeQuery(String text, ReplyHandler handler) {
     FrontendMessages.writeQuery(addRequest(Request.QUERY, handler), text);
+    snapshotUse.addQuery();
   }
 
   /** Writes a Bind whose {@code arguments} are the rest of the message after the two names. */
   public void writeBind(
       String portal, String statementName, byte[] arguments, ReplyHandler handler) {
     FrontendMessages.writeBind(addRequest(Request.BIND, handler), portal, statementName, arguments);
+    snapshotUse.addBind(statementName);
   }
 
   /** Describes a statement ({@code kind} 'S') or a portal ('P'). */
@@ -261,6 +267,9 @@ public final class BackendConnection {
   /** Closes a statement ({@code kind} 'S') or a portal ('P'), which need not exist. */
   public void writeClose(char kind, String name, ReplyHandler handler) {
     FrontendMessages.writeClose(addRequest(Request.CLOSE, handler), kind, name);
+    if (kind == 'S') {
+      snapshotUse.removeStatement(name);
+    }
   }
 
   public void writeSync(ReplyHandler handler) {
@@ -362,6 +371,11 @@ public final class BackendConnection {
     return router.isBroken();
   }
 
+  /** Whether a request so far can have taken the snapshot of the current transaction. */
+  public boolean mayHaveSnapshot() {
+    return snapshotUse.mayHaveSnapshot();
+  }
+
   /** The number of requests so far. */
   public long getRequestCount() {
     return requestCount;
@@ -387,6 +401,9 @@ public final class BackendConnection {
 
   /** Returns the buffer to which the caller writes the message of {@code request}. */
   private ByteBuf addRequest(Request request, ReplyHandler handler) {
+    if (router.isReadyForQuery() && router.getTransactionStatus() == 'I') {
+      snapshotUse.onIdle();
+    }
     if (isSegmentEmpty) {
       // At the start of a segment, no error can make the backend skip these messages.
       isSegmentEmpty = false;

@@ -31,7 +31,7 @@ final class CertifiedLocks implements LockProtocol {
 
   @Override
   public StatementTracker createTracker(PooledBackend backend) {
-    tracker = new VersionTracker(services, start);
+    tracker = new VersionTracker(services, start, backend.connection);
     return tracker;
   }
 

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -34,6 +35,9 @@ final class FootprintTracker implements StatementTracker {
   private static final String HAS_NO_WRITES =
       "SELECT pg_catalog.lazyrep_pg_current_xact_id_if_assigned() IS NULL";
 
+  private static final String LIST_SKIPPING_TABLES =
+      "SELECT lazyrep_internal.list_skipping_tables($1::pg_catalog.bool)";
+
   private final TransactionServices services;
   private final TransactionStart start;
   private final HomeContext home;
@@ -44,7 +48,7 @@ final class FootprintTracker implements StatementTracker {
   /** The tables of its analyzed statements, except plain reads. */
   private final Set<String> knownTables = new HashSet<>();
 
-  /** Those of them that a locking clause can have reached. */
+  /** The tables in which it can have locked a row that it has not written. */
   private final Set<String> lockClauseTables = new HashSet<>(0);
 
   /** The portals that can still lock rows. */
@@ -63,6 +67,8 @@ final class FootprintTracker implements StatementTracker {
 
   private boolean mayRunReleaseLocks;
   private boolean hasOpaqueStatement;
+  private boolean mayChangeRows;
+  private boolean mayUpsertConditionally;
   private boolean mayHaveOpenedCursor;
   private boolean hasClientSavepoint;
 
@@ -148,6 +154,12 @@ final class FootprintTracker implements StatementTracker {
     hasOpaqueStatement = true;
     SessionEffects routines = services.getSchemaFacts().routines().effects();
     boolean canRunCode = profile.canRunCode();
+    if (reach != null && canRunCode) {
+      // No index has the actions of rules, or the temporary routines of a pinned session.
+      boolean hasUnindexedCode = start.isPinned() || routines.hasRule();
+      mayChangeRows |= hasUnindexedCode || reach.lockUse().mayChangeRows();
+      mayUpsertConditionally |= hasUnindexedCode || reach.lockUse().mayUpsertConditionally();
+    }
     mayRunReleaseLocks |=
         profile.effects().mayReleaseLocks()
             || (canRunCode && (routines.mayReleaseLocks() || routines.mayRunInWorker()));
@@ -201,12 +213,20 @@ final class FootprintTracker implements StatementTracker {
     return mayHaveOpenedCursor;
   }
 
-  /** Must follow the deferred triggers of the last run. */
-  void enqueueFinalLocks() {
+  @Override
+  public void enqueueFinalLocks() {
     if (hasOpaqueStatement) {
       runTables = TableSet.ALL;
       HeldLocks.enqueueQuery(connection, services.getDatabase()::getCatalog)
           .thenAccept(locks -> finalLocks = locks);
+    }
+    if (mayChangeRows) {
+      connection.enqueueStreaming(
+          LIST_SKIPPING_TABLES,
+          row ->
+              Optional.ofNullable(services.getDatabase().getCatalog().findRootName(row.getLong(0)))
+                  .ifPresent(lockClauseTables::add),
+          mayUpsertConditionally);
     }
   }
 

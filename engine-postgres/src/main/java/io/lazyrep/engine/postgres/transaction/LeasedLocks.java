@@ -264,9 +264,7 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
           .enqueue("SHOW transaction_read_only")
           .thenAccept(result -> isReadOnly = result.getOnlyRow().getString(0).equals("on"));
     }
-    if (tracker != null) {
-      tracker.enqueueFinalLocks();
-    }
+    transaction.getWriter().getTracker().enqueueFinalLocks();
   }
 
   boolean isReadCommitted() {
@@ -449,7 +447,7 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
         : transaction
             .getWriter()
             .getTracker()
-            .listLeadingLocks(writeset)
+            .listLeadingLocks()
             .filter(home.getLeasedTables().names()::contains);
   }
 

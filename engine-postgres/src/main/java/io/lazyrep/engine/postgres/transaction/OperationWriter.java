@@ -110,7 +110,7 @@ public final class OperationWriter {
         new LaterDefaults(
             context.pool().getRoleDefaults(), context.settings().getLogin(), start.state());
     snapshotCheck = new SnapshotCheck(services, context, backend);
-    tracker = new VersionTracker(services, start);
+    tracker = new VersionTracker(services, start, connection);
     signatures =
         new SignatureWriter(services.getUserTypes(), context.settings(), backend, effects, replies);
   }
@@ -473,6 +473,8 @@ public final class OperationWriter {
     tracker.addExecution(portal, maxRows);
     if (profile == null && !portal.isEmpty()) {
       effects.getTrace().resume();
+    } else if (profile != null && profile.kind() == StatementKind.LOCK) {
+      tracker.beforeTableLock();
     } else if (profile != null && profile.readsStandardInput()) {
       beginCopy(index, portal, profile);
     } else if (profile != null && profile.kind() == StatementKind.SAVEPOINT) {

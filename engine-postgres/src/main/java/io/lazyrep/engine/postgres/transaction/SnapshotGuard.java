@@ -6,11 +6,10 @@ import io.lazyrep.engine.postgres.analysis.ProfileCache;
 import io.lazyrep.engine.postgres.apply.SnapshotGate;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
+import io.lazyrep.engine.postgres.connection.SnapshotUse;
 import io.lazyrep.engine.postgres.reply.ReplyCollector;
 import io.lazyrep.pgwire.FrontendMessages;
 import io.lazyrep.sql.StatementKind;
-import java.util.EnumSet;
-import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,21 +19,6 @@ import org.jspecify.annotations.Nullable;
  * rely on having none. It is also valid for a snapshot that an earlier request has taken.
  */
 public final class SnapshotGuard implements SnapshotGate.CheckListener {
-  /** The statements that PostgreSQL's {@code PlannedStmtRequiresSnapshot} exempts. */
-  private static final Set<StatementKind> KINDS_WITHOUT_SNAPSHOT =
-      EnumSet.of(
-          StatementKind.EMPTY,
-          StatementKind.SAVEPOINT,
-          StatementKind.RELEASE,
-          StatementKind.ROLLBACK_TO,
-          StatementKind.LOCK,
-          StatementKind.SET,
-          StatementKind.SHOW,
-          StatementKind.FETCH,
-          StatementKind.LISTEN,
-          StatementKind.UNLISTEN,
-          StatementKind.NOTIFY);
-
   private enum State {
     /** No statement has read rows. */
     UNUSED,
@@ -98,7 +82,7 @@ public final class SnapshotGuard implements SnapshotGate.CheckListener {
     mayHaveWaited |= entry != null && entry.profile.kind() == StatementKind.LOCK;
     if (entry == null
         || !(operation instanceof Operation.Bind || operation instanceof Operation.Query)
-        || KINDS_WITHOUT_SNAPSHOT.contains(entry.profile.kind())) {
+        || !SnapshotUse.requiresSnapshot(entry.profile.kind())) {
       return;
     }
     hasSentQuery = true;

@@ -35,8 +35,14 @@ interface StatementTracker {
     return false;
   }
 
-  /** Lists the tables of {@code writeset} whose {@code LOCK TABLE} has preceded its snapshot. */
-  default TableSet listLeadingLocks(Writeset writeset) {
+  /** Must directly precede the Execute of each {@code LOCK TABLE}. */
+  default void beforeTableLock() {}
+
+  /** Under the lease, it must follow the deferred triggers of the last run. */
+  void enqueueFinalLocks();
+
+  /** Lists the tables whose locks, from before its snapshot, have decided all their conflicts. */
+  default TableSet listLeadingLocks() {
     return TableSet.NONE;
   }
 

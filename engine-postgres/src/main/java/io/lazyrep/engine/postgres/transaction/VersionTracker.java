@@ -10,8 +10,9 @@ import io.lazyrep.engine.postgres.analysis.ReturningClause;
 import io.lazyrep.engine.postgres.analysis.StatementFacts;
 import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.capture.CapturedChanges;
+import io.lazyrep.engine.postgres.capture.ExplicitLocks;
+import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.home.LeasedWritesets;
-import io.lazyrep.sql.StatementKind;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -37,19 +38,23 @@ final class VersionTracker implements StatementTracker {
   private final Set<String> targetTables = new HashSet<>();
 
   private boolean hasLockingClauseInRun;
-  private boolean hasSnapshot;
-  private boolean hasLeadingTableLock;
+  private final LeadingLocks leadingLocks;
 
-  /** Whether it can have taken a table lock after its snapshot. */
-  private boolean hasLateTableLock;
+  /** The result of {@link #listLeadingLocks}, from the start of the writeset's build. */
+  private TableSet exemptTables = TableSet.NONE;
+
+  private TableSet lockClauseTables = TableSet.NONE;
+  private TableSet keyShareTables = TableSet.NONE;
 
   /** The applied version before its first statement that can write or lock a row. */
   private long firstLockVersion = NO_VERSION;
 
-  VersionTracker(TransactionServices services, TransactionStart start) {
+  VersionTracker(
+      TransactionServices services, TransactionStart start, BackendConnection connection) {
     this.services = services;
     this.start = start;
     startVersion = services.getAppliedVersion();
+    leadingLocks = new LeadingLocks(connection, () -> services.getDatabase().getCatalog());
   }
 
   @Override
@@ -65,20 +70,31 @@ final class VersionTracker implements StatementTracker {
       addTargetTables(facts);
     }
     hasLockingClauseInRun |= reach == null ? facts.analysis().locksRows() : reach.takesLocks();
-    hasLeadingTableLock |= profile.kind() == StatementKind.LOCK && !hasSnapshot;
-    hasLateTableLock |=
-        switch (profile.kind()) {
-          case LOCK -> hasSnapshot;
-          case DDL, TRUNCATE -> true;
-          default -> reach != null && reach.lockUse().locksTable() && profile.canRunCode();
-        };
-    hasSnapshot |= profile.canRunCode() && profile.kind() != StatementKind.SAVEPOINT;
+    leadingLocks.beforeStatement(profile.kind());
+    addLockClauses(profile, facts, reach);
     boolean mayLockRows =
         reach == null
             ? facts.mayWriteRows() || facts.mayLockRows()
             : profile.canRunCode() && reach.lockUse().mayLockRows();
     if (mayLockRows && !start.isReadOnly()) {
       firstLockVersion = Math.min(firstLockVersion, services.getAppliedVersion());
+    }
+  }
+
+  private void addLockClauses(
+      StatementProfile profile, StatementFacts facts, CodeIndex.@Nullable Reach reach) {
+    if (reach == null && facts.mayLockRows()) {
+      TableSet tables = TableSet.copyOf(facts.queriedTables());
+      lockClauseTables = lockClauseTables.union(tables);
+      keyShareTables = keyShareTables.union(tables);
+    } else if (reach != null && profile.canRunCode()) {
+      CodeIndex.LockUse use = reach.lockUse();
+      if (reach.takesLocks() || use.mayFireLockingCode() || reach.executesData()) {
+        lockClauseTables = TableSet.ALL;
+      }
+      if (use.mayShareKeys() || reach.executesData()) {
+        keyShareTables = TableSet.ALL;
+      }
     }
   }
 
@@ -98,17 +114,19 @@ final class VersionTracker implements StatementTracker {
     return hasLockingClauseInRun;
   }
 
-  /** No writer has passed such a lock, and the other holders of {@code SHARE} are no conflict. */
   @Override
-  public TableSet listLeadingLocks(Writeset writeset) {
-    return !hasLeadingTableLock || hasLateTableLock || writeset.changesSchema()
-        ? TableSet.NONE
-        : TableSet.copyOf(
-            writeset.tables().stream()
-                .filter(access -> access.mode() == TableAccess.Mode.EXCLUSIVE)
-                .map(TableAccess::table)
-                .filter(table -> ReadLocks.findTable(table) == null)
-                .toList());
+  public void beforeTableLock() {
+    leadingLocks.beforeTableLock();
+  }
+
+  @Override
+  public void enqueueFinalLocks() {
+    leadingLocks.enqueueFinalLocks();
+  }
+
+  @Override
+  public TableSet listLeadingLocks() {
+    return exemptTables;
   }
 
   /**
@@ -124,6 +142,18 @@ final class VersionTracker implements StatementTracker {
   @Override
   public CompletableFuture<@Nullable Writeset> buildWriteset(
       CapturedChanges changes, long snapshotVersion) {
+    LeadingLocks.Tables leading = leadingLocks.listTables();
+    if (!leading.equals(LeadingLocks.Tables.NONE)
+        && (changes.changesSchema() || changes.hasTruncation())) {
+      leading = LeadingLocks.Tables.NONE;
+    }
+    exemptTables = leading.withoutRowConflicts();
+    // A large transaction logs no keys of a table that it takes exclusively.
+    changes.setExplicitLocks(
+        new ExplicitLocks(
+            changes.isLarge() ? TableSet.NONE : leading.withRowConflicts(),
+            lockClauseTables,
+            keyShareTables));
     return changes.buildWriteset(
         start.isReadCommitted() ? startVersion : snapshotVersion,
         writeset ->
@@ -133,11 +163,10 @@ final class VersionTracker implements StatementTracker {
   }
 
   private Writeset addDefinitionChecks(Writeset writeset, boolean keepsLocks) {
-    TableSet tables = listLeadingLocks(writeset);
-    return tables.isEmpty()
+    return exemptTables.isEmpty()
         ? writeset
         : LeasedWritesets.addDefinitionChecks(
-            writeset, tables, keepsLocks, table -> writeset.snapshotVersion());
+            writeset, exemptTables, keepsLocks, table -> writeset.snapshotVersion());
   }
 
   private Writeset addReadLocks(Writeset writeset) {

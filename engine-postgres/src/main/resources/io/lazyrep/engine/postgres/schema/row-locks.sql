@@ -20,17 +20,32 @@ BEGIN
     RETURN lazyrep_set_config(parameter_name, pg_current_wal_insert_lsn()::text, true);
 END $$;
 
--- Whether the transaction can have locked a row without a locking clause on its table. A BEFORE
--- trigger can skip the write of a locked row, and so can ON CONFLICT, which fetches that row through
--- a unique index. The fetch counters can only be too high: they include recent transactions.
--- At READ COMMITTED, any write skips a locked row that fails its recheck.
+-- Whether a write can have locked a row of the table and skipped it. A BEFORE trigger can do that, and so can
+-- ON CONFLICT, which fetches that row through a unique index. The fetch counters can only be too high: they
+-- include recent transactions.
+CREATE OR REPLACE FUNCTION lazyrep_internal.can_skip_locked_rows(table_id oid, may_upsert boolean) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = table_id AND tgtype & 3 = 3 AND tgtype & 24 <> 0)
+        OR (may_upsert AND EXISTS (SELECT FROM pg_index
+            WHERE indrelid = table_id AND indisunique AND pg_stat_get_xact_tuples_fetched(indexrelid) > 0));
+END $$;
+
+-- Whether the transaction can have locked a row without a locking clause on its table. At READ COMMITTED, any
+-- write skips a locked row that fails its recheck.
 CREATE OR REPLACE FUNCTION lazyrep_internal.may_have_skipped_rows(table_id oid) RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
     RETURN current_setting('transaction_isolation') <> 'repeatable read'
-        OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = table_id AND tgtype & 3 = 3 AND tgtype & 24 <> 0)
-        OR EXISTS (SELECT FROM pg_index
-            WHERE indrelid = table_id AND indisunique AND pg_stat_get_xact_tuples_fetched(indexrelid) > 0);
+        OR lazyrep_internal.can_skip_locked_rows(table_id, true);
+END $$;
+
+-- The tables that the transaction has written, and for which can_skip_locked_rows holds.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_skipping_tables(may_upsert boolean) RETURNS SETOF bigint
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN QUERY SELECT relation_id::bigint FROM lazyrep_internal.own_locks
+    WHERE may_write_rows AND lazyrep_internal.can_skip_locked_rows(relation_id, may_upsert);
 END $$;
 
 -- Returns the table locks of this transaction as events. If it can hold row locks, the last event
@@ -43,6 +58,7 @@ DECLARE
     written_tables oid[] := '{}';
     used_sequences oid[] := '{}';
     locked_tables oid[] := '{}';
+    locked_searched_tables oid[] := '{}';
 BEGIN
     FOR locked IN
         SELECT l.*, (SELECT relkind FROM lazyrep_internal.user_relations WHERE oid = l.relation_id)
@@ -62,12 +78,22 @@ BEGIN
         IF locked.blocks_writers AND locked.relkind IN ('r', 'p') THEN
             locked_tables := locked_tables || relation_id;
         END IF;
-        IF is_writer AND locked.relkind = 'r' AND NOT locked.blocks_writers AND (locked.may_lock_rows
-            OR (locked.may_write_rows AND lazyrep_internal.may_have_skipped_rows(relation_id)))
-        THEN
+        CONTINUE WHEN (is_writer AND locked.relkind = 'r' AND (locked.may_lock_rows
+            OR (locked.may_write_rows AND lazyrep_internal.may_have_skipped_rows(relation_id)))) IS NOT TRUE;
+        IF locked.blocks_writers THEN
+            locked_searched_tables := locked_searched_tables || relation_id;
+        ELSE
             searched_tables := searched_tables || relation_id;
         END IF;
     END LOOP;
+    -- A table lock that admits row lockers does not replace the row locks. DDL and TRUNCATE certify the whole table.
+    IF locked_searched_tables <> '{}' THEN
+        searched_tables := searched_tables || ARRAY(
+            SELECT unnest(locked_searched_tables)
+            WHERE NOT EXISTS (SELECT FROM lazyrep_internal.own_events e WHERE e.kind IN ('L', 'T'))
+            EXCEPT SELECT l.relation FROM pg_lock_status() l
+            WHERE l.pid = lazyrep_pg_backend_pid() AND l.mode IN ('ExclusiveLock', 'AccessExclusiveLock'));
+    END IF;
     IF locked_tables <> '{}' THEN
         RETURN QUERY SELECT 'E'::"char", l.relation FROM pg_lock_status() l
         WHERE l.pid = lazyrep_pg_backend_pid() AND l.locktype = 'relation' AND l.mode = 'AccessExclusiveLock'
