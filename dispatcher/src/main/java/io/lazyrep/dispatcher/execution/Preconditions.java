@@ -441,11 +441,15 @@ final class Preconditions implements BatchWaits {
     unresolvedTables = List.of();
     // Analyses and writesets name a partition by its root.
     List<String> tables =
-        Stream.concat(
-                reply.tables().stream(), reply.treeMembers().stream().map(TreeMember::rootName))
-            .toList();
+        batch
+            .getTableLocks()
+            .selectLockedTables(
+                Stream.concat(
+                        reply.tables().stream(),
+                        reply.treeMembers().stream().map(TreeMember::rootName))
+                    .toList());
     lockedTableVersions =
-        reply.tables().stream()
+        batch.getTableLocks().selectLockedTables(reply.tables()).stream()
             .distinct()
             .collect(Collectors.toMap(table -> table, cluster.versions()::getTableVersion));
     if (batch.getStatements().stream()
@@ -504,7 +508,9 @@ final class Preconditions implements BatchWaits {
     TableLockRequest.Purpose purpose = batch.getTableLocks().purpose();
     return !(batch.onlyLocksExplicitly() && transaction.history.isBeforeSnapshot())
         && purpose != TableLockRequest.Purpose.MAINTENANCE_OPTIONS
-        && (purpose == TableLockRequest.Purpose.OTHER || reply.treeMembers().isEmpty())
+        && (purpose == TableLockRequest.Purpose.OTHER
+            || purpose == TableLockRequest.Purpose.VIEW_DEFINITION
+            || reply.treeMembers().isEmpty())
         && reply.treeMembers().stream().filter(TreeMember::isLeafPartition).count()
             < reply.tables().size();
   }

@@ -23,6 +23,8 @@ public record TableLockRequest(Set<TableReference> tables, boolean waits, Purpos
     ATTACH_PARTITION,
     /** An {@code ALTER TABLE} in {@code SHARE UPDATE EXCLUSIVE} mode, which aborts no writer. */
     MAINTENANCE_OPTIONS,
+    /** DDL of a view, which unlike {@code LOCK TABLE} does not lock the view's tables. */
+    VIEW_DEFINITION,
     OTHER
   }
 
@@ -71,7 +73,15 @@ public record TableLockRequest(Set<TableReference> tables, boolean waits, Purpos
     }
     CommandCursor cursor = new CommandCursor(tokens);
     Set<TableReference> tables = new HashSet<>();
-    if (cursor.acceptAny("truncate", "lock")
+    if (cursor.accept("create", "or", "replace", "view")
+        || cursor.accept("create", "or", "replace", "recursive", "view")
+        || cursor.accept("alter", "view")
+        || cursor.accept("drop", "view")) {
+      do {
+        addTable(cursor, tables);
+      } while (cursor.accept(","));
+      return new TableLockRequest(Set.copyOf(tables), true, Purpose.VIEW_DEFINITION);
+    } else if (cursor.acceptAny("truncate", "lock")
         || cursor.accept("drop", "table")
         || (!cursor.isAt("drop", "index", "concurrently") && cursor.accept("drop", "index"))
         || cursor.accept("alter", "table")
@@ -118,6 +128,15 @@ public record TableLockRequest(Set<TableReference> tables, boolean waits, Purpos
     CommandCursor cursor =
         new CommandCursor(SqlLexer.tokenize(statement.statement().text(), MAX_BLOCK_TOKENS));
     return !cursor.skipPast("in") || cursor.accept("access", "exclusive");
+  }
+
+  /** Returns those of {@code resolvedTables}, which include the tables of views, that it locks. */
+  public List<String> selectLockedTables(List<String> resolvedTables) {
+    return purpose != Purpose.VIEW_DEFINITION
+        ? resolvedTables
+        : resolvedTables.stream()
+            .filter(name -> tables.stream().anyMatch(view -> name.endsWith("." + view.name())))
+            .toList();
   }
 
   /** Returns a request for the tables of both. */

@@ -36,7 +36,8 @@ final class ResultDependencies {
   static boolean isDeterministic(QueryTree tree, Catalog catalog, SchemaFacts facts) {
     return !tree.hasUnstableNode
         && !tree.relations.isEmpty()
-        && tree.relations.stream().allMatch(oid -> catalog.findRootName(oid) != null)
+        && tree.relations.stream()
+            .allMatch(oid -> catalog.findRootName(oid) != null && !catalog.isView(oid))
         && facts.immutableFunctions().containsAll(tree.functions);
   }
 

@@ -63,7 +63,7 @@ record CaptureEvent(
   /** The {@code schema.name} of a sequence that the transaction created or reset. */
   static final char SEQUENCE_RESET = 'S';
 
-  /** A table that is locked against writers at the end of the transaction. */
+  /** A relation that is locked against writers at the end of the transaction. */
   static final char TABLE_LOCK = 'X';
 
   /** Accompanies the {@link #TABLE_LOCK} of a table that is locked against readers too. */
@@ -77,6 +77,12 @@ record CaptureEvent(
 
   /** A table that a transaction with DDL or a truncation may have read through its snapshot. */
   static final char QUERIED_TABLE = 'q';
+
+  /** A table with children whose own columns, triggers, rules, policies or options have changed. */
+  static final char CHANGED_PARENT = 'd';
+
+  /** A relation that a new or replaced view names. */
+  static final char VIEW_SOURCE = 'v';
 
   /** The image of a row that is locked in this mode. */
   static final char FOR_UPDATE = 'U';

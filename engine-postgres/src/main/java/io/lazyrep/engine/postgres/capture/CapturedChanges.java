@@ -439,7 +439,7 @@ public final class CapturedChanges {
     }
     byte[] changes = draft.changes().encode();
     if (changes.length > 0 || !notifications.isEmpty()) {
-      draft.keys().addWeakTableLocks(events);
+      draft.keys().addWeakTableLocks(events, initialCatalog);
     }
     List<TableAccess> tables = new ArrayList<>(draft.keys().build());
     tables.addAll(callEffects.listAccesses(resetSequences, snapshotVersion, changes.length > 0));

@@ -21,6 +21,7 @@ import io.lazyrep.engine.postgres.changes.Step;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -116,6 +117,7 @@ final class ConflictKeyBuilder {
     addTableLocks(events, statementVersions, leasedTables);
     addExclusiveReadLocks(events, changesSchema, leasedTables);
     if (changesSchema) {
+      addSwitchedViews(events);
       addCreatedTables(events);
     }
     for (CaptureEvent event : events) {
@@ -231,6 +233,31 @@ final class ConflictKeyBuilder {
   }
 
   /**
+   * A migration that queries a table and takes it out of a view can have copied it. The copy lacks
+   * the rows that were written through the view after the snapshot.
+   */
+  private void addSwitchedViews(List<CaptureEvent> events) {
+    Set<String> queriedTables = listRootNames(events, CaptureEvent.QUERIED_TABLE);
+    queriedTables.removeAll(listRootNames(events, CaptureEvent.VIEW_SOURCE));
+    for (CaptureEvent event : events) {
+      long oid = event.relationOid();
+      if (event.kind() == CaptureEvent.TABLE_LOCK
+          && catalog.isView(oid)
+          && !Collections.disjoint(catalog.listViewSources(oid), queriedTables)) {
+        lockTable(Objects.requireNonNull(catalog.findRootName(oid)), snapshotVersion);
+      }
+    }
+  }
+
+  private Set<String> listRootNames(List<CaptureEvent> events, char kind) {
+    return events.stream()
+        .filter(event -> event.kind() == kind)
+        .map(event -> catalog.findRootName(event.relationOid()))
+        .filter(Objects::nonNull)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  /**
    * An older snapshot can name a new table, and shows it as empty. So its creation is an access,
    * with which a later lock or truncation conflicts. The table can be the root of a new tree.
    */
@@ -282,12 +309,18 @@ final class ConflictKeyBuilder {
   /**
    * Makes the transaction conflict with the stronger locks of the tables that it has locked weakly.
    * A transaction that changes nothing needs no such conflict, because it reads one snapshot.
+   *
+   * @param initialCatalog has the views that were renamed or dropped after the transaction's
+   *     rollback
    */
-  void addWeakTableLocks(List<CaptureEvent> events) {
+  void addWeakTableLocks(List<CaptureEvent> events, Catalog initialCatalog) {
     for (CaptureEvent event : events) {
       if (event.kind() == CaptureEvent.WEAK_TABLE_LOCK) {
         Optional.ofNullable(catalog.findRootName(event.relationOid())).ifPresent(this::getAccess);
         addMemberAccess(event.relationOid());
+        if (initialCatalog.isView(event.relationOid())) {
+          getAccess(Objects.requireNonNull(initialCatalog.findRootName(event.relationOid())));
+        }
       }
     }
   }

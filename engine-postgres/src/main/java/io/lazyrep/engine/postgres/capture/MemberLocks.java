@@ -37,7 +37,8 @@ final class MemberLocks {
 
   private void addSplitTrees(List<CaptureEvent> events, TableSet leasedTables) {
     Map<String, Set<String>> lockedMembersByRoot = new HashMap<>();
-    Set<String> writtenRoots = new HashSet<>();
+    Set<String> wholeRoots = new HashSet<>();
+    Set<Long> lockedOids = new HashSet<>();
     for (CaptureEvent event : events) {
       long oid = event.relationOid();
       if (!catalog.isTreeMember(oid)) {
@@ -50,19 +51,27 @@ final class MemberLocks {
         if (memberName != null) {
           members.add(memberName);
         }
+        boolean isLockOfDdl = event.kind() == CaptureEvent.DDL_LOCK && !event.getText(0).isEmpty();
+        if (lockedOids.add(oid) && memberName == null && !isLockOfDdl) {
+          // No member's name stands for LOCK TABLE ONLY of a partitioned table.
+          wholeRoots.add(rootName);
+        }
+      } else if (event.kind() == CaptureEvent.CHANGED_PARENT) {
+        // It affects the statements that write any member through that table.
+        wholeRoots.add(rootName);
       } else if (event.isRowWrite()
           || event.isRowLock()
           || event.isCopiedRow()
           || event.kind() == CaptureEvent.TRUNCATE) {
         // Its row images can lack the keys for which foreign keys need a conflict.
-        writtenRoots.add(rootName);
+        wholeRoots.add(rootName);
       }
     }
     // A statement that changes no row references no member, so only the lease makes it wait.
     lockedMembersByRoot.forEach(
         (rootName, members) -> {
           if (leasedTables.contains(rootName)
-              && !writtenRoots.contains(rootName)
+              && !wholeRoots.contains(rootName)
               && members.size() < catalog.countMembers(rootName)) {
             splitTrees.add(rootName);
           }
@@ -71,7 +80,7 @@ final class MemberLocks {
 
   /**
    * Returns the name that a lock of the table {@code oid} takes exclusively, or null if it is a
-   * partitioned table whose lock affects no rows.
+   * partitioned table whose own definition is unchanged.
    */
   @Nullable String findLockName(long oid, String rootName) {
     if (splitTrees.contains(rootName)) {

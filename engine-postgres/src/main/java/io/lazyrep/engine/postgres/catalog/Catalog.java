@@ -4,8 +4,10 @@ import io.lazyrep.core.execution.TreeMember;
 import io.lazyrep.engine.postgres.catalog.CatalogRows.DataType;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -88,10 +90,33 @@ public final class Catalog {
     return rows == null ? null : rows.relation().summary();
   }
 
-  /** Returns the {@code TableAccess} name of a table, partitioned or not, or null for others. */
+  /**
+   * Returns the {@code TableAccess} name of a client's table, partitioned or not, or view. Returns
+   * null for other relations.
+   */
   public @Nullable String findRootName(long oid) {
     CatalogRows rows = relations.get(oid);
     return rows == null ? null : rows.findRootName(treeRootNames);
+  }
+
+  /** Whether the relation {@code oid} is a client's view. */
+  public boolean isView(long oid) {
+    CatalogRows rows = relations.get(oid);
+    return rows != null && rows.relation().isUserView();
+  }
+
+  /** Lists the root names that the view {@code oid} reaches, also through other views. */
+  public Set<String> listViewSources(long oid) {
+    Set<String> names = new HashSet<>();
+    Deque<Long> pendingOids = new ArrayDeque<>(relations.get(oid).relation().sourceOids());
+    while (!pendingOids.isEmpty()) {
+      long sourceOid = pendingOids.remove();
+      String name = findRootName(sourceOid);
+      if (name != null && names.add(name)) {
+        pendingOids.addAll(relations.get(sourceOid).relation().sourceOids());
+      }
+    }
+    return names;
   }
 
   /** Returns the root name of the tree that has the table {@code name}, or else {@code name}. */
@@ -340,7 +365,7 @@ public final class Catalog {
     return getLinks().listCascadeTables(rootName);
   }
 
-  /** Passes the name and the root name of each table, also of a partitioned one. */
+  /** Passes the name and the root name of each relation that has one. */
   public void forEachTable(BiConsumer<TableName, String> consumer) {
     for (CatalogRows rows : relations.values()) {
       String rootName = rows.findRootName(treeRootNames);

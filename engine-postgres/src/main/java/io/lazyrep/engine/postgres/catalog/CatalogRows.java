@@ -36,6 +36,7 @@ record CatalogRows(
    *     function of a client or of the agent
    * @param parentOids the tables that it inherits from or is a partition of
    * @param typeOids its row type and the array of that
+   * @param sourceOids the relations that the rules of a client's view name
    */
   record Relation(
       long oid,
@@ -51,7 +52,9 @@ record CatalogRows(
       boolean hasOtherCode,
       boolean hasDeferrableTriggers,
       List<Long> parentOids,
-      List<Long> typeOids) {
+      List<Long> typeOids,
+      boolean isUserView,
+      List<Long> sourceOids) {
     private static final String QUERY =
         """
         WITH columns AS (
@@ -89,10 +92,14 @@ record CatalogRows(
             SELECT inhparent FROM pg_inherits WHERE is_user_table AND inhrelid = c.oid), ' '),
           coalesce((SELECT concat_ws(' ', oid, nullif(typarray, 0)) FROM pg_type WHERE oid = reltype), ''),
           lazyrep_internal.encode_fields(VARIADIC lazyrep_internal.list_part_names(c.oid)),
-          lazyrep_internal.hash_relation_names(c.oid)
+          lazyrep_internal.hash_relation_names(c.oid), is_user_view,
+          array_to_string(ARRAY(
+            SELECT DISTINCT lazyrep_internal.list_rule_relations(oid) FROM pg_rewrite
+            WHERE is_user_view AND ev_class = c.oid ORDER BY 1), ' ')
         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
-          LATERAL (SELECT relkind IN ('r', 'p', 'm')
-            AND n.oid IN (SELECT oid FROM lazyrep_internal.user_schemas)) flag (is_user_table)
+          LATERAL (SELECT n.oid IN (SELECT oid FROM lazyrep_internal.user_schemas)) schema_flag (is_user),
+          LATERAL (SELECT is_user AND relkind IN ('r', 'p', 'm'), is_user AND relkind = 'v')
+            flags (is_user_table, is_user_view)
         WHERE c.oid = ANY ($1) AND relpersistence <> 't' AND relkind NOT IN ('i', 'I')
         """;
 
@@ -125,7 +132,9 @@ record CatalogRows(
           row.getBoolean(11),
           row.getBoolean(12),
           parseNumbers(row.getString(13)),
-          parseNumbers(row.getString(14)));
+          parseNumbers(row.getString(14)),
+          row.getBoolean(17),
+          parseNumbers(row.getString(18)));
     }
   }
 
@@ -406,10 +415,15 @@ record CatalogRows(
             .flatMap(column -> Stream.of(column.typeOid(), column.operandTypeOid())));
   }
 
-  /** Returns null unless it is a table. {@code treeRootNames} has the members of trees. */
+  /**
+   * Returns null unless it is a client's table or view. {@code treeRootNames} has the members of
+   * trees.
+   */
   @Nullable String findRootName(Map<Long, String> treeRootNames) {
     String rootName = treeRootNames.get(relation.oid());
-    return rootName == null && relation.isUserTable() ? relation.name().toString() : rootName;
+    return rootName == null && (relation.isUserTable() || relation.isUserView())
+        ? relation.name().toString()
+        : rootName;
   }
 
   /** Returns the columns of each index, with the primary key first. */

@@ -150,6 +150,12 @@ BEGIN
             (is_temporary OR address_names[1] ~ '^pg_temp(_\d+)?$' IS TRUE)::text, 'UTF8')
         FROM pg_event_trigger_dropped_objects() WHERE original;
     END IF;
+    -- A deleted catalog row does not show in describe_indirect_changes.
+    INSERT INTO lazyrep_internal.events (kind, relation_id)
+    SELECT 'd', c.oid FROM pg_event_trigger_dropped_objects(), LATERAL (
+        SELECT oid FROM pg_class WHERE relname = address_names[2]::name AND relhassubclass
+            AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = address_names[1]::name) OFFSET 0) c
+    WHERE object_type IN ('trigger', 'policy', 'rule', 'default value');
     -- The drop of a table can cascade to a domain over its row type.
     INSERT INTO lazyrep_internal.events (kind) SELECT 'G' WHERE EXISTS (
         SELECT schema_name, ltrim(object_name, '_') FROM pg_event_trigger_dropped_objects()
@@ -260,7 +266,9 @@ BEGIN
         PERFORM lazyrep_internal.record_granted_relations(source);
     END IF;
     relation_ids := lazyrep_internal.list_changed_relations(TG_TAG);
-    PERFORM lazyrep_internal.check_relation_versions(relation_ids);
+    -- The snapshot can lack the link to a child that the command has rewritten.
+    PERFORM lazyrep_internal.check_relation_versions(relation_ids || ARRAY(
+        SELECT relation_id FROM lazyrep_internal.own_events WHERE kind = 'W' AND command_id > start_id));
     PERFORM lazyrep_internal.check_definitions(TG_TAG, relation_ids);
     IF source ~* 'lazyrep_pending_' THEN
         PERFORM lazyrep_internal.check_index_names(relation_ids);

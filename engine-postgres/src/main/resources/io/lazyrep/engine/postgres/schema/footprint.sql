@@ -35,6 +35,36 @@ BEGIN
     RETURN ARRAY(SELECT relation_id FROM lazyrep_internal.own_relations WHERE is_changed);
 END $$;
 
+-- The relations that a rule or a view's query names.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_rule_relations(rule_id oid) RETURNS SETOF oid
+LANGUAGE sql STABLE AS $$
+    SELECT refobjid FROM pg_depend
+    WHERE classid = 'pg_rewrite'::regclass AND objid = rule_id AND refclassid = 'pg_class'::regclass AND deptype = 'n'
+$$;
+
+-- The events for a transaction's changes of relations through which statements reach the rows of others:
+-- the parents whose own definition has changed, and the relations that its new views name.
+CREATE OR REPLACE FUNCTION lazyrep_internal.describe_indirect_changes()
+RETURNS TABLE (kind "char", relation_id oid) LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN QUERY
+    SELECT 'd'::"char", t.oid FROM lazyrep_internal.own_tables t
+    WHERE blocks_writers AND CASE WHEN EXISTS (SELECT FROM pg_class c WHERE c.oid = t.oid AND relhassubclass) THEN EXISTS (
+        SELECT FROM (
+            SELECT tableoid, ctid, xmin FROM pg_class c WHERE c.oid = t.oid
+            UNION ALL SELECT tableoid, ctid, xmin FROM pg_attribute WHERE attrelid = t.oid
+            UNION ALL SELECT tableoid, ctid, xmin FROM pg_attrdef WHERE adrelid = t.oid
+            UNION ALL SELECT tableoid, ctid, xmin FROM pg_trigger WHERE tgrelid = t.oid
+            UNION ALL SELECT tableoid, ctid, xmin FROM pg_policy WHERE polrelid = t.oid
+            UNION ALL SELECT tableoid, ctid, xmin FROM pg_rewrite WHERE ev_class = t.oid
+        ) definitions (catalog_id, row_id, row_xmin)
+        WHERE lazyrep_internal.is_own_row(catalog_id, row_id, row_xmin)) END
+    UNION
+    SELECT 'v', lazyrep_internal.list_rule_relations(r.oid) FROM lazyrep_internal.own_tables t,
+        LATERAL (SELECT oid, tableoid, ctid, xmin FROM pg_rewrite WHERE ev_class = t.oid OFFSET 0) r
+    WHERE relkind = 'v' AND lazyrep_internal.is_own_row(r.tableoid, r.ctid, r.xmin);
+END $$;
+
 -- The relations that the statements so far can have read, or one row with 0 if they are unknown. The
 -- exception handler of a routine releases the locks of its block.
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_read_relations(has_handlers boolean)

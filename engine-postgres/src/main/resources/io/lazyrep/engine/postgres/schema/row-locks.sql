@@ -71,11 +71,11 @@ BEGIN
             written_tables := written_tables || relation_id;
         END IF;
         kind := CASE WHEN locked.blocks_writers THEN 'X'
-            WHEN locked.relkind IS NULL OR locked.relkind NOT IN ('r', 'p', 'm') THEN NULL
+            WHEN locked.relkind IS NULL OR locked.relkind NOT IN ('r', 'p', 'm', 'v') THEN NULL
             WHEN locked.blocks_maintenance THEN 'm' WHEN is_writer THEN 'x' END;
         CONTINUE WHEN kind IS NULL;
         RETURN NEXT;
-        IF locked.blocks_writers AND locked.relkind IN ('r', 'p') THEN
+        IF locked.blocks_writers AND locked.relkind IN ('r', 'p', 'v') THEN
             locked_tables := locked_tables || relation_id;
         END IF;
         CONTINUE WHEN (is_writer AND locked.relkind = 'r' AND (locked.may_lock_rows
