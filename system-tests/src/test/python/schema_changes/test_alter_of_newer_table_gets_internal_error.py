@@ -1,15 +1,9 @@
-"""ALTER TABLE of a table that is newer than the transaction's snapshot fails with an internal error that no client retries.
+"""ALTER TABLE of a table that is newer than the transaction's snapshot must commit or get 40001.
 
-Trigger: at the default isolation level and without a fault, a migration takes its snapshot, another transaction creates a
-table or attaches a partition, and the migration alters that table or the partition's parent.
-
-Effect: 42710 (trigger "lazyrep_capture_truncate" ... is an internal or a child trigger), or 21000 (more than one row returned
-by a subquery). One PostgreSQL server commits, and the manual allows 40001. Nothing is changed.
-
-Cause: on_ddl_end (ddl-capture.sql) reads the catalogs with the transaction's snapshot, and relies on check_relation_versions
-(ddl-checks.sql) to detect a newer definition. That sees only the transaction's own pg_class row of a new table, so
-install_trigger (capture.sql) misses the existing trigger. It also does not cover the partitions that the snapshot's
-pg_inherits lacks.
+Trigger: after a migration's snapshot, another transaction creates a table or attaches a partition. The migration alters that table
+or the partition's parent.
+Former cause: the capture read the catalogs with the snapshot, which lacks the table's triggers and the new partition. That gave
+42710 or 21000, which no client retries.
 """
 
 import contextlib
@@ -17,7 +11,6 @@ import contextlib
 import pytest
 
 from support.cluster import Cluster
-from support.known_issues import known_issue
 from support.sql import execute, execute_all, retry_transaction, try_execute_all
 
 SCHEMA = """
@@ -46,7 +39,6 @@ def check_migration(cluster, prefix, other_change, migration):
         assert try_execute_all(migrator, migration, "COMMIT") in (None, "40001")
 
 
-@known_issue("assert '(42710|21000)' in")
 @pytest.mark.parametrize("change", CHANGES)
 def test_migration_commits_or_can_be_retried(running_cluster, change):
     check_migration(running_cluster, ["BEGIN", "SELECT now()"], *CHANGES[change])

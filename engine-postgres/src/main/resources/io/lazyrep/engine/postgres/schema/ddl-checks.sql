@@ -40,13 +40,16 @@ RETURN CASE WHEN age(row_xmin) > 0 OR lazyrep_internal.find_local_transaction_id
 
 -- DDL changes the newest catalog row of a relation. If another transaction has written that row after the
 -- snapshot, as REINDEX and GRANT do, the snapshot still shows the older row. Capture would then read two
--- rows, or that of a dropped relation.
+-- rows, or that of a dropped relation. Of a table that is newer than the snapshot, it would read only the rows that
+-- this transaction has changed, which never include those of the system columns.
 CREATE OR REPLACE FUNCTION lazyrep_internal.check_relation_versions(relation_ids oid[]) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
     relation_id regclass := (
         SELECT oid FROM lazyrep_internal.user_relations WHERE oid = ANY (relation_ids)
-        GROUP BY oid HAVING count(*) > 1 OR pg_describe_object('pg_class'::regclass, oid, 0) IS NULL LIMIT 1);
+        GROUP BY oid HAVING count(*) > 1 OR pg_describe_object('pg_class'::regclass, oid, 0) IS NULL
+            OR (bool_or(relkind IN ('r', 'p', 'm')) AND (SELECT true FROM pg_attribute WHERE attrelid = oid AND attnum = -1) IS NULL)
+        LIMIT 1);
 BEGIN
     IF relation_id IS NOT NULL THEN
         RAISE serialization_failure USING SCHEMA = 'lazyrep_internal', MESSAGE =
