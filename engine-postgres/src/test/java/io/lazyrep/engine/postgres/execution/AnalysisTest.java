@@ -16,7 +16,7 @@ class AnalysisTest extends SharedReplica {
         "ALTER TABLE a ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
         "CREATE POLICY p ON a USING (id IN (TABLE b))");
     Analysis analysis = session.analyze("SELECT count(*), max(id), now() FROM v WHERE 1 = 0");
-    assertThat(analysis.tables()).containsExactlyInAnyOrder("public.a", "public.b");
+    assertThat(analysis.tables()).containsExactlyInAnyOrder("public.a", "public.b", "public.v");
     assertThat(analysis.isPlainRead()).isTrue();
     for (String text :
         List.of(
@@ -162,7 +162,8 @@ class AnalysisTest extends SharedReplica {
             "DELETE FROM base WHERE CURRENT OF some_cursor")) {
       assertThat(session.analyze(text)).as(text).isEqualTo(Analysis.UNKNOWN);
     }
-    assertThat(session.analyze("TABLE intercepted").tables()).containsExactly("public.base");
+    assertThat(session.analyze("TABLE intercepted").tables())
+        .containsExactly("public.base", "public.intercepted");
   }
 
   @Test

@@ -19,7 +19,7 @@ class FootprintTest extends SharedReplica {
       """
       SELECT DISTINCT relname FROM lazyrep_internal.list_own_locks()
         JOIN pg_class ON oid = coalesce(pg_partition_root(relation_id::oid)::oid, relation_id::oid)
-      WHERE relkind IN ('r', 'p') AND relnamespace = 'public'::regnamespace""";
+      WHERE relkind IN ('r', 'p', 'v') AND relnamespace = 'public'::regnamespace""";
 
   @BeforeEach
   void createSchema() {
@@ -46,8 +46,8 @@ class FootprintTest extends SharedReplica {
           DELETE FROM seats               | audit seats | CREATE TRIGGER t AFTER DELETE ON seats EXECUTE FUNCTION write_audit()
           DELETE FROM seats               | audit seats | CREATE CONSTRAINT TRIGGER t AFTER DELETE ON seats INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION write_audit()
           DELETE FROM seats               | audit prices seats | CREATE TRIGGER t AFTER DELETE ON seats FOR EACH ROW WHEN (get_price() = 0) EXECUTE FUNCTION write_audit()
-          DELETE FROM free                | audit seats | CREATE VIEW free AS TABLE seats; CREATE TRIGGER t AFTER DELETE ON seats EXECUTE FUNCTION write_audit()
-          DELETE FROM free                | audit seats | CREATE VIEW free AS SELECT id + 0 FROM seats; CREATE TRIGGER t INSTEAD OF DELETE ON free FOR EACH ROW EXECUTE FUNCTION write_audit()
+          DELETE FROM free                | audit free seats | CREATE VIEW free AS TABLE seats; CREATE TRIGGER t AFTER DELETE ON seats EXECUTE FUNCTION write_audit()
+          DELETE FROM free                | audit free seats | CREATE VIEW free AS SELECT id + 0 FROM seats; CREATE TRIGGER t INSTEAD OF DELETE ON free FOR EACH ROW EXECUTE FUNCTION write_audit()
           DELETE FROM seats               | audit holds seats | CREATE TABLE holds (id int REFERENCES seats ON DELETE CASCADE); INSERT INTO holds VALUES (1); CREATE TRIGGER t AFTER DELETE ON holds EXECUTE FUNCTION write_audit()
           INSERT INTO holds VALUES (1)    | holds seats | CREATE TABLE holds (id int REFERENCES seats); CREATE TRIGGER t AFTER DELETE ON seats EXECUTE FUNCTION write_audit()
           INSERT INTO scans VALUES (1)    | audit scans | CREATE TABLE scans (id int) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF scans DEFAULT; CREATE TRIGGER t AFTER INSERT ON part FOR EACH ROW EXECUTE FUNCTION write_audit()

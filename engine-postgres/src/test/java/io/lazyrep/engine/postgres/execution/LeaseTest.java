@@ -69,7 +69,7 @@ class LeaseTest extends SharedReplica {
   }
 
   @Test
-  void unreportedRowLockConflictsWithAnUnwrittenLockAtSnapshotIsolation() {
+  void unreportedRowLockConflictsWithEachLockAtSnapshotIsolation() {
     LeasedAttempt writer =
         begin(
             "SELECT FROM (SELECT FROM seats WHERE id = 1 FOR UPDATE) locked",
@@ -81,11 +81,17 @@ class LeaseTest extends SharedReplica {
     Writeset lockOnly = locker.finishWithoutCommit();
     TestSession.Transaction updater = session.begin();
     updater.query("SELECT FROM seats WHERE id = 2 FOR UPDATE", increment(2));
+    Writeset lockAndWrite = updater.finishWithoutCommit();
+    TestSession.Transaction plainWriter = session.begin();
+    plainWriter.query(increment(2));
+    Writeset writeOnly = plainWriter.finishWithoutCommit();
 
     long marker = LockMarker.getKey(SEATS);
     assertThat(listKeys(writeset, TableAccess::exclusiveKeys)).containsExactly(marker);
-    assertThat(listKeys(lockOnly, TableAccess::sharedKeys)).containsExactly(marker);
-    assertThat(listKeys(updater.finishWithoutCommit(), TableAccess::sharedKeys)).isEmpty();
+    assertThat(listKeys(lockOnly, TableAccess::sharedKeys))
+        .containsExactlyInAnyOrder(marker, LockMarker.getUnwrittenRowKey(SEATS));
+    assertThat(listKeys(lockAndWrite, TableAccess::sharedKeys)).containsExactly(marker);
+    assertThat(listKeys(writeOnly, TableAccess::sharedKeys)).isEmpty();
   }
 
   @Test
