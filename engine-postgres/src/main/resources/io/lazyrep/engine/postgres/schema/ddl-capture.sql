@@ -275,6 +275,10 @@ BEGIN
     END IF;
     PERFORM lazyrep_internal.check_side_effects(CASE WHEN TG_TAG ~ 'TABLE$' THEN source END);
     PERFORM lazyrep_internal.check_relative_dates(start_id, source);
+    -- The renumbering also writes rows of pg_class, so describe_indirect_changes cannot use them.
+    INSERT INTO lazyrep_internal.events (kind, relation_id)
+    SELECT 'd', oid FROM pg_class WHERE TG_TAG ~ '^ALTER' AND oid = ANY (relation_ids) AND relhassubclass
+        AND lazyrep_internal.is_own_row(tableoid, ctid, xmin) AND cmin::text::bigint > start_id;
     new_ids := lazyrep_internal.choose_object_ids(TG_TAG, first_object_id);
     IF new_ids.id_maps IS NULL THEN
         PERFORM lazyrep_internal.install_capture_triggers(relation_ids);

@@ -43,7 +43,7 @@ LANGUAGE sql STABLE AS $$
 $$;
 
 -- The events for a transaction's changes of relations through which statements reach the rows of others:
--- the parents whose own definition has changed, and the relations that its new views name.
+-- the parents with a changed column, trigger, policy or rule, and the relations that its new views name.
 CREATE OR REPLACE FUNCTION lazyrep_internal.describe_indirect_changes()
 RETURNS TABLE (kind "char", relation_id oid) LANGUAGE plpgsql AS $$
 BEGIN
@@ -51,8 +51,7 @@ BEGIN
     SELECT 'd'::"char", t.oid FROM lazyrep_internal.own_tables t
     WHERE blocks_writers AND CASE WHEN EXISTS (SELECT FROM pg_class c WHERE c.oid = t.oid AND relhassubclass) THEN EXISTS (
         SELECT FROM (
-            SELECT tableoid, ctid, xmin FROM pg_class c WHERE c.oid = t.oid
-            UNION ALL SELECT tableoid, ctid, xmin FROM pg_attribute WHERE attrelid = t.oid
+            SELECT tableoid, ctid, xmin FROM pg_attribute WHERE attrelid = t.oid
             UNION ALL SELECT tableoid, ctid, xmin FROM pg_attrdef WHERE adrelid = t.oid
             UNION ALL SELECT tableoid, ctid, xmin FROM pg_trigger WHERE tgrelid = t.oid
             UNION ALL SELECT tableoid, ctid, xmin FROM pg_policy WHERE polrelid = t.oid
