@@ -8,7 +8,6 @@ A session knew its role only by name, and each new backend logged in with that n
 the owner of a listed session. A replica looks up the current name for each new backend. The statements of a dropped role's
 session get `28000`. Older and imported roles have their first name as their key.
 
-The target of `SET ROLE` is still kept by name. A new backend checks the membership again, so the session gets no role
-that it could not take anyway.
+The target of `SET ROLE` was still kept by name, which was [a bug of its own](set-role-follows-name-to-other-tenant.md).
 
 The cost is one table, `assigned_role_keys`. The test is `RolesTest.sessionNeverBecomesANewRoleWithItsName`.

@@ -31,6 +31,12 @@ public record SessionState(
   /** The key in {@code defaults} of the stored default of {@code log_min_duration_statement}. */
   public static final String LOG_THRESHOLD_KEY = "lazyrep.log_min_duration";
 
+  /**
+   * The entry of {@code settings}, or of {@code defaults} for the role at the login, with which the
+   * engine identifies the role that {@code role} named when it was assigned.
+   */
+  public static final String ROLE_BINDING_KEY = "lazyrep_internal.role_binding";
+
   /** Starts the variable that holds the text of each SQL {@code PREPARE} on PostgreSQL. */
   public static final String PREPARED_TEXT_PREFIX = "prepared:";
 

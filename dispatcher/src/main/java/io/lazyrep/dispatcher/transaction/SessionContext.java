@@ -42,7 +42,13 @@ public final class SessionContext implements SessionAnalyses.NameContext {
 
   /** The settings that can change which tables a statement touches. */
   private static final List<String> RESOLUTION_SETTINGS =
-      List.of("search_path", "role", "session_authorization", "row_security", "client_encoding");
+      List.of(
+          "search_path",
+          "role",
+          SessionState.ROLE_BINDING_KEY,
+          "session_authorization",
+          "row_security",
+          "client_encoding");
 
   private static final int STATE_COPY_COUNT = 3;
 

@@ -96,12 +96,27 @@ public final class ProfileCache {
 
   /** Whether the only statement of {@code entries} replaces the role, whatever it was. */
   public static boolean isOneRoleChange(@Nullable Entry[] entries) {
-    return isOneCommand(
-        entries,
-        profile ->
-            profile.settingChange() != null
-                && profile.settingChange().name().equals("role")
-                && !profile.settingChange().isFromCurrent());
+    return isOneCommand(entries, ProfileCache::isRoleChange);
+  }
+
+  /** Whether {@code operations} replace the role before they parse or run anything else. */
+  public static boolean startsWithRoleChange(
+      List<Operation> operations, @Nullable Entry[] entries) {
+    for (int index = 0; index < entries.length; index++) {
+      Entry entry = entries[index];
+      Operation operation = operations.get(index);
+      if (entry != null && !isRoleChange(entry.profile)) {
+        return false;
+      } else if (operation instanceof Operation.Query || operation instanceof Operation.Execute) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isRoleChange(StatementProfile profile) {
+    SettingChange change = profile.settingChange();
+    return change != null && change.name().equals("role") && !change.isFromCurrent();
   }
 
   private static boolean isOneCommand(

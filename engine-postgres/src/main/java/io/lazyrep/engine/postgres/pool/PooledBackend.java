@@ -8,6 +8,7 @@ import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.engine.postgres.session.LiteralSettings;
+import io.lazyrep.engine.postgres.session.RoleDirectory;
 import io.lazyrep.engine.postgres.session.StatementDescription;
 import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.pgwire.WireFormat;
@@ -39,6 +40,9 @@ public final class PooledBackend {
   private static final String ASSIGN_SETTING =
       "SELECT pg_catalog.lazyrep_set_config(pg_catalog.convert_from($1, 'UTF8'),"
           + " pg_catalog.convert_from($2, 'UTF8'), false)";
+
+  /** Its parameters are the role's id, and whether the assignment is local. */
+  public static final String ASSUME_ROLE = "SELECT pg_catalog.lazyrep_assume_role($1, $2)";
 
   private static final String DEFINE_SETTING =
       "SELECT pg_catalog.lazyrep_set_config(pg_catalog.convert_from($1, 'UTF8'), NULL, false)";
@@ -131,7 +135,12 @@ public final class PooledBackend {
               if (SettingChange.isCustom(name)) {
                 customSettingNames.add(name);
               }
-              connection.enqueue(ASSIGN_SETTING, toBytes(name), toBytes(value));
+              RoleDirectory.Role role = target.getBoundRole();
+              if (role != null && name.equals(ClientSettings.ROLE)) {
+                connection.enqueue(ASSUME_ROLE, role.oid(), false);
+              } else {
+                connection.enqueue(ASSIGN_SETTING, toBytes(name), toBytes(value));
+              }
             });
     connection.enqueue("SELECT pg_catalog.lazyrep_check_settings()");
     if (target.literalSettings == null) {

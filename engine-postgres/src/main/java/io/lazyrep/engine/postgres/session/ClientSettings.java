@@ -3,6 +3,7 @@ package io.lazyrep.engine.postgres.session;
 import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.engine.postgres.analysis.SettingChange;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -27,7 +28,15 @@ public final class ClientSettings {
           "seed");
 
   /** What a backend fixes when it starts. The components are those of {@link SessionState}. */
-  public record Login(String user, Map<String, String> defaults) {}
+  public record Login(String user, Map<String, String> defaults) {
+    public Login {
+      if (defaults.containsKey(SessionState.ROLE_BINDING_KEY)) {
+        // Sessions with different initial roles share backends.
+        defaults = new HashMap<>(defaults);
+        defaults.remove(SessionState.ROLE_BINDING_KEY);
+      }
+    }
+  }
 
   /** The values of {@link LiteralSettings}, once a backend has had these settings. */
   public @Nullable String literalSettings;
@@ -35,15 +44,19 @@ public final class ClientSettings {
   private final Login login;
   private final Set<String> definedNames;
   private final Map<String, String> values;
+  private final RoleDirectory.@Nullable Role boundRole;
   private final String parsingKey;
   private final boolean hasDefaultIsolation;
   private boolean isForMaintenance;
 
+  /** {@code boundRole} takes precedence over the name in {@code role}. */
   public ClientSettings(
       Login login,
       Map<String, String> startupParameters,
       Map<String, String> settings,
-      Set<String> definedNames) {
+      Set<String> definedNames,
+      RoleDirectory.@Nullable Role boundRole) {
+    this.boundRole = boundRole;
     this.login = login;
     this.definedNames = definedNames;
     // A role may lack the right to set a parameter that the session set before it took that role.
@@ -54,6 +67,10 @@ public final class ClientSettings {
     values.putAll(settings);
     values.keySet().removeIf(ClientSettings::isTransient);
     StringBuilder key = new StringBuilder(login.user());
+    if (boundRole != null) {
+      values.put(ROLE, boundRole.name());
+      key.append('\0').append(boundRole.oid());
+    }
     Map<String, String> effectiveValues = new TreeMap<>(login.defaults());
     effectiveValues.putAll(values);
     effectiveValues.forEach(
@@ -86,6 +103,15 @@ public final class ClientSettings {
     return values;
   }
 
+  /** Returns null if the name in {@code role}, if there is one, identifies the role. */
+  public RoleDirectory.@Nullable Role getBoundRole() {
+    return boundRole;
+  }
+
+  public boolean hasDroppedRole() {
+    return boundRole != null && boundRole.isDropped();
+  }
+
   public String getParsingKey() {
     return parsingKey;
   }
@@ -98,7 +124,7 @@ public final class ClientSettings {
   public ClientSettings toReadOnly() {
     ClientSettings readOnly =
         new ClientSettings(
-            login, values, Map.of("default_transaction_read_only", "on"), definedNames);
+            login, values, Map.of("default_transaction_read_only", "on"), definedNames, boundRole);
     readOnly.values.put(DEFAULT_ISOLATION, "read committed");
     readOnly.isForMaintenance = true;
     return readOnly;
@@ -106,8 +132,10 @@ public final class ClientSettings {
 
   /** These settings with the session's login role. */
   public ClientSettings removeRole() {
-    ClientSettings copy = new ClientSettings(login, values, Map.of(), definedNames);
-    return copy.values.remove(ROLE) == null ? this : copy;
+    Map<String, String> remaining = new HashMap<>(values);
+    return remaining.remove(ROLE) == null
+        ? this
+        : new ClientSettings(login, remaining, Map.of(), definedNames, null);
   }
 
   /** Whether {@link #toReadOnly} returned these settings. The row triggers must then fire. */

@@ -4,6 +4,7 @@ import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.QueryResult;
 import io.lazyrep.engine.postgres.connection.Row;
+import io.lazyrep.pgwire.WireFormat;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,14 +15,13 @@ import java.util.concurrent.CompletableFuture;
  * backend. Names are in lower case, and texts have one char for each UTF-8 byte.
  *
  * @param byRole by the key of the role, as in {@code lazyrep_internal.role_keys}
- * @param roleNames the current name of each role, by its key
  * @param serverValues what each of those settings is without a stored default
  */
 public record RoleDefaults(
     Map<String, Map<String, String>> byRole,
-    Map<String, String> roleNames,
+    RoleDirectory roles,
     Map<String, String> serverValues) {
-  public static final RoleDefaults NONE = new RoleDefaults(Map.of(), Map.of(), Map.of());
+  public static final RoleDefaults NONE = new RoleDefaults(Map.of(), RoleDirectory.EMPTY, Map.of());
 
   /** A later row takes precedence. */
   private static final String LIST_DEFAULTS =
@@ -31,9 +31,6 @@ public record RoleDefaults(
       WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
       ORDER BY setrole <> 0, setdatabase <> 0
       """;
-
-  private static final String LIST_NAMES =
-      "SELECT role_key, rolname FROM pg_authid JOIN lazyrep_internal.role_keys USING (oid)";
 
   /** This connection's own values can come from a stored default. */
   private static final String LIST_SERVER_VALUES =
@@ -53,17 +50,13 @@ public record RoleDefaults(
   /** Reads them in one round trip on a superuser's {@code connection}. */
   public static CompletableFuture<RoleDefaults> load(BackendConnection connection) {
     CompletableFuture<QueryResult> defaults = connection.enqueue(LIST_DEFAULTS);
-    CompletableFuture<QueryResult> names = connection.enqueue(LIST_NAMES);
+    CompletableFuture<RoleDirectory> roles = RoleDirectory.enqueueLoad(connection);
     return connection
         .query(LIST_SERVER_VALUES)
         .thenApply(
             values -> {
               RoleDefaults loaded =
-                  new RoleDefaults(new HashMap<>(), new HashMap<>(), new HashMap<>());
-              names
-                  .join()
-                  .rows()
-                  .forEach(row -> loaded.roleNames.put(row.getString(0), row.getString(1)));
+                  new RoleDefaults(new HashMap<>(), roles.join(), new HashMap<>());
               for (Row row : defaults.join().rows()) {
                 loaded
                     .byRole
@@ -79,11 +72,11 @@ public record RoleDefaults(
 
   /** Returns the current name of the role of {@code login}. Throws 28000 if it was dropped. */
   public String getRoleName(ClientSettings.Login login) {
-    String name = roleNames.get(login.user());
-    if (name == null) {
+    RoleDirectory.Role role = roles.findByKey(login.user());
+    if (role == null) {
       throw new SqlErrorException("28000", "the role of this session was dropped");
     }
-    return name;
+    return WireFormat.decodeUtf8(role.name());
   }
 
   /** Returns the defaults of a session of {@code user} that starts now. */

@@ -32,6 +32,7 @@ import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -399,7 +400,12 @@ public final class OperationWriter {
       replies.addLocalReply(index, echo.messages());
     } else if (operation instanceof Operation.ReportParameters) {
       reportsAllParameters = true;
-      variables.update(index, map -> map.putAll(context.settings().getLogin().defaults()));
+      Map<String, String> defaults =
+          services
+              .getRoleDefaults()
+              .roles()
+              .bindInitialRole(start.state(), context.settings().getLogin().defaults());
+      variables.update(index, map -> map.putAll(defaults));
     } else if (copyHandler != null) {
       copyHandler.moveTo(index);
       if (operation instanceof Operation.CopyData copyData) {

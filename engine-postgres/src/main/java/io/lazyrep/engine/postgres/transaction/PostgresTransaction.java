@@ -200,7 +200,9 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
         && ProfileCache.isOneMaintenanceCommand(run.entries())) {
       use = Use.MAINTENANCE;
       settings = settings.toReadOnly();
-    } else if (run.finishes() && ProfileCache.isOneRoleChange(run.entries())) {
+    } else if ((run.finishes() && ProfileCache.isOneRoleChange(run.entries()))
+        || (settings.hasDroppedRole()
+            && ProfileCache.startsWithRoleChange(run.operations(), run.entries()))) {
       // The session may have lost the right to its current role.
       settings = settings.removeRole();
     }

@@ -13,6 +13,7 @@ import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import io.lazyrep.engine.postgres.connection.Row;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
 import io.lazyrep.engine.postgres.session.ClientSettings;
+import io.lazyrep.engine.postgres.session.RoleDirectory;
 import io.lazyrep.engine.postgres.session.SessionVariables;
 import io.lazyrep.pgwire.ErrorFields;
 import io.lazyrep.sql.StatementKind;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +79,7 @@ public final class SettingTracker {
   private final SessionState state;
   private final SessionVariables variables;
   private final PooledBackend backend;
+  private final Supplier<RoleDirectory> roles;
 
   /** The parameters that a routine may assign with {@code SET}, and their earlier values. */
   private final Map<String, CompletableFuture<QueryResult>> baselines = new HashMap<>();
@@ -113,7 +116,12 @@ public final class SettingTracker {
   private boolean isProbed;
   private boolean hasSetIdleTimeout;
 
-  public SettingTracker(SessionState state, SessionVariables variables, PooledBackend backend) {
+  public SettingTracker(
+      SessionState state,
+      SessionVariables variables,
+      PooledBackend backend,
+      Supplier<RoleDirectory> roles) {
+    this.roles = roles;
     this.state = state;
     this.variables = variables;
     this.backend = backend;
@@ -300,13 +308,23 @@ public final class SettingTracker {
       return;
     }
     boolean resetsAll = change.name().equals(SettingChange.ALL);
+    RoleDirectory.Role initialRole =
+        change.isReset() && change.name().equals(ClientSettings.ROLE)
+            ? roles.get().findInitialRole(state)
+            : null;
+    if (initialRole != null) {
+      backend.connection.writeInternalStatement(
+          PooledBackend.ASSUME_ROLE, handler, initialRole.oid(), change.isLocal());
+    }
     // The backend resets to its own defaults, and the client expects its startup parameters.
     state
         .startupParameters()
         .forEach(
             (name, value) -> {
               boolean isAffected =
-                  resetsAll ? !name.equals(ClientSettings.ROLE) : name.equals(change.name());
+                  resetsAll
+                      ? !name.equals(ClientSettings.ROLE)
+                      : name.equals(change.name()) && initialRole == null;
               if (change.isReset() && isAffected && !ClientSettings.isTransient(name)) {
                 writeCall(
                     RESTORE_SETTING, handler, name, PooledBackend.toBytes(value), change.isLocal());
@@ -365,7 +383,7 @@ public final class SettingTracker {
     Set<String> assignedNames = listNestedAssignments();
     Map<String, String> settings = new HashMap<>(state.settings());
     if (entries.containsKey("S" + SettingChange.ALL)) {
-      settings.keySet().retainAll(Set.of(ClientSettings.ROLE));
+      settings.keySet().retainAll(Set.of(ClientSettings.ROLE, SessionState.ROLE_BINDING_KEY));
     }
     entries.forEach(
         (key, value) -> {
@@ -376,6 +394,9 @@ public final class SettingTracker {
             onAssignment(name);
           }
         });
+    if (entries.containsKey("S" + ClientSettings.ROLE)) {
+      bindRole(settings, entries.get("O" + ClientSettings.ROLE));
+    }
     isProbed = true;
     baselines.forEach(
         (name, baseline) -> {
@@ -385,6 +406,9 @@ public final class SettingTracker {
               throw createScopeError(name);
             }
             assign(settings, name, entries.get("C" + name));
+            if (name.equals(ClientSettings.ROLE)) {
+              bindRole(settings, entries.get("U"));
+            }
           }
         });
     entries.keySet().stream()
@@ -410,6 +434,14 @@ public final class SettingTracker {
         entries.containsKey("T"));
   }
 
+  /** Follows an assignment of the role. {@code oid} is that of the role which it has selected. */
+  private void bindRole(Map<String, String> settings, @Nullable String oid) {
+    String name = settings.get(ClientSettings.ROLE);
+    String binding =
+        name == null || oid == null ? null : roles.get().createBinding(name, Long.parseLong(oid));
+    settings.compute(SessionState.ROLE_BINDING_KEY, (key, previous) -> binding);
+  }
+
   /** Adds the role's journal entries that {@code RESET ALL} has erased to {@code lastEntries}. */
   private void restoreRoleEntries(Map<String, @Nullable String> lastEntries) {
     Map<String, @Nullable String> entries = lastEntries;
@@ -419,7 +451,7 @@ public final class SettingTracker {
         if (hasLocalValue(ClientSettings.ROLE, entries)) {
           lastEntries.remove("V" + ClientSettings.ROLE);
         }
-        for (String prefix : List.of("S", "L", "R")) {
+        for (String prefix : List.of("S", "L", "R", "O")) {
           String key = prefix + ClientSettings.ROLE;
           if (entries.containsKey(key) && !lastEntries.containsKey(key)) {
             lastEntries.put(key, entries.get(key));

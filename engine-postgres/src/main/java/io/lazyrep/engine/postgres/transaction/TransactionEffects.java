@@ -325,7 +325,9 @@ final class TransactionEffects {
 
   SettingTracker getSettingTracker() {
     if (settingTracker == null) {
-      settingTracker = new SettingTracker(start.state(), variables, backend);
+      settingTracker =
+          new SettingTracker(
+              start.state(), variables, backend, () -> services.getRoleDefaults().roles());
     }
     return settingTracker;
   }

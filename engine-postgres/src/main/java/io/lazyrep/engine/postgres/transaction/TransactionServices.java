@@ -18,6 +18,7 @@ import io.lazyrep.engine.postgres.pool.ServerMonitor;
 import io.lazyrep.engine.postgres.server.ReloadMonitor;
 import io.lazyrep.engine.postgres.session.ClientSettings;
 import io.lazyrep.engine.postgres.session.RoleDefaults;
+import io.lazyrep.engine.postgres.session.RoleDirectory;
 import io.lazyrep.engine.postgres.session.UserTypes;
 import io.lazyrep.replica.engine.EngineContext;
 import java.util.Map;
@@ -35,7 +36,8 @@ public final class TransactionServices {
       ClientSettings.Login login,
       Map<String, String> startupParameters,
       Map<String, String> settings,
-      Set<String> definedNames) {}
+      Set<String> definedNames,
+      RoleDirectory.@Nullable Role boundRole) {}
 
   private final ReplicatedDatabase database;
   private final Scheduler scheduler;
@@ -115,10 +117,15 @@ public final class TransactionServices {
             new ClientSettings.Login(state.user(), defaults),
             state.startupParameters(),
             settings,
-            state.listCustomSettingNames()),
+            state.listCustomSettingNames(),
+            roleDefaults.roles().findBoundRole(state, settings)),
         key ->
             new ClientSettings(
-                key.login(), key.startupParameters(), key.settings(), key.definedNames()));
+                key.login(),
+                key.startupParameters(),
+                key.settings(),
+                key.definedNames(),
+                key.boundRole()));
   }
 
   SnapshotExports getSnapshotExports() {

@@ -29,8 +29,8 @@ END $$;
 -- The journal is a JSON object: "S<name>" is the session value or null after a reset, "L<name>" is
 -- the last assigned value, and "S*" marks RESET ALL. "R<name>" tells whether a routine has assigned
 -- that value locally, so that the end of a SET clause can have reverted it; it is null for a session
--- value. "V<name>" is the value of all local assignments, or null if they differ. A client that forges
--- the journal changes only its own settings, with its own rights.
+-- value. "V<name>" is the value of all local assignments, or null if they differ. "Orole" is the id
+-- of the role in "Srole". A client that forges the journal changes only its own settings, with its own rights.
 
 SELECT lazyrep_internal.rename_built_in('set_config');
 
@@ -52,6 +52,17 @@ RETURN CASE
                   'Use REPEATABLE READ, with SELECT ... FOR UPDATE on the rows that a decision depends on.')
 END;
 
+-- Returns the id of the role that the parameter "role" names, or null for "none".
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_get_assigned_role() RETURNS text LANGUAGE sql STABLE
+RETURN to_regrole(quote_ident(nullif(current_setting('role'), 'none')))::oid::text;
+
+-- SET ROLE for the role role_id, whatever its name is now.
+CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_assume_role(role_id oid, is_local boolean) RETURNS text LANGUAGE sql
+RETURN CASE WHEN to_regrole(quote_ident(pg_get_userbyid(role_id)))::oid = role_id
+  THEN lazyrep_set_config('role', pg_get_userbyid(role_id), is_local)
+  ELSE lazyrep_raise('42501', 'the current role of this session was dropped',
+                     'Begin the next transaction with SET ROLE or RESET ROLE.')::text END;
+
 DROP FUNCTION IF EXISTS pg_catalog.lazyrep_add_journal_entry(text, boolean, boolean);
 CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_add_journal_entry(
   name text, is_local boolean, is_reset boolean, context text)
@@ -63,7 +74,9 @@ RETURN lazyrep_get_setting_journal()
             WHEN (lazyrep_get_setting_journal() -> ('V' || lower(name)) = to_jsonb(current_setting(name, true)))
               IS NOT FALSE THEN current_setting(name, true) END)
           ELSE jsonb_build_object('S' || lower(name),
-                                  CASE WHEN NOT is_reset THEN current_setting(name, true) END) END;
+                                  CASE WHEN NOT is_reset THEN current_setting(name, true) END) END
+  || CASE WHEN lower(name) = 'role' AND NOT is_local THEN jsonb_build_object('Orole', lazyrep_get_assigned_role())
+          ELSE '{}' END;
 
 CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_record_setting(name text, is_local boolean, is_reset boolean)
 RETURNS text LANGUAGE plpgsql AS $$
@@ -189,6 +202,7 @@ END $$;
 --   "N"        if the transaction has defined or can have fired a rule with NOTIFY
 --   "P"        identifies the held cursors and temporary objects
 --   "T"        if the transaction has written a temporary table
+--   "U"        the id of the current role, unless that is the login
 CREATE OR REPLACE FUNCTION pg_catalog.lazyrep_get_session_state(names bytea)
 RETURNS TABLE (key bytea, value bytea) LANGUAGE sql STABLE
 BEGIN ATOMIC
@@ -210,6 +224,8 @@ BEGIN ATOMIC
       THEN strpos(ev_action::text, ':utilityStmt {') > 0 AND ev_class IN (
         SELECT relation FROM pg_lock_status()
         WHERE pid = lazyrep_pg_backend_pid() AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock')) END
+    UNION ALL
+    SELECT 'U', lazyrep_get_assigned_role() WHERE current_setting('role') <> 'none'
     UNION ALL
     SELECT 'I', NULL WHERE current_setting('transaction_isolation') <> 'repeatable read'
     UNION ALL
