@@ -8,6 +8,9 @@ import java.time.temporal.ChronoUnit;
 
 /** The messages that carry a replication stream. */
 public final class ReplicationMessages {
+  /** What {@link #beginData} writes. */
+  public static final int DATA_HEADER_BYTES = WireFormat.HEADER_BYTES + 1 + 3 * Long.BYTES;
+
   private static final Instant EPOCH = Instant.parse("2000-01-01T00:00:00Z");
 
   /** A consumer's status. {@code flushedLsn} is 0 if it confirms nothing. */

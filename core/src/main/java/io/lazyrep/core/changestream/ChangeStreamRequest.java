@@ -17,6 +17,12 @@ public sealed interface ChangeStreamRequest {
   /** A replica serves this many connections, each of which takes one to its server. */
   int MAX_CONNECTIONS = 8;
 
+  /**
+   * Precedes a {@link Start}, and lets the replica split the message of a large row. Release 0.2.0
+   * neither sends nor interprets it.
+   */
+  ChangeStreamRequest ACCEPT_FRAGMENTS = new Acknowledge(0);
+
   /** Asks for a snapshot of {@code minVersion} or a later version. */
   record ExportSnapshot(long minVersion) implements ChangeStreamRequest {}
 

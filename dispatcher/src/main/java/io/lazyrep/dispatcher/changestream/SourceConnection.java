@@ -3,6 +3,7 @@ package io.lazyrep.dispatcher.changestream;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.changestream.ChangeStreamRequest;
 import io.lazyrep.core.changestream.ChangeStreamResponse;
+import io.lazyrep.core.changestream.StreamPosition;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.Link;
 import io.lazyrep.core.runtime.LinkHandler;
@@ -10,7 +11,9 @@ import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
 import io.lazyrep.dispatcher.routing.ReplicaPool;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -27,6 +30,11 @@ final class SourceConnection implements Cancellable {
   /** For this long, the replica may apply nothing while another one is ahead of it. */
   private static final int MAX_STALLED_TICKS = 100;
 
+  private static final int MAX_LOST_REPLICAS = 2;
+
+  /** A replica that has served the request for longer shows that it has caused no earlier loss. */
+  private static final int MAX_SUSPECTED_TICKS = 100;
+
   private static final SqlError TOO_MANY_STREAMS =
       SqlError.of(
           "53300",
@@ -41,6 +49,11 @@ final class SourceConnection implements Cancellable {
   private @Nullable Attempt attempt;
   private int attemptCount;
   private int refusalCount;
+
+  /** The replicas whose connection has ended since the stream has reached {@code position}. */
+  private final Set<String> lostReplicaIds = new LinkedHashSet<>();
+
+  private @Nullable StreamPosition position;
 
   /**
    * @param requestFactory is called for each replica. If its future fails, the caller must cancel.
@@ -100,6 +113,9 @@ final class SourceConnection implements Cancellable {
                 .anyMatch(other -> other.getAppliedVersion() > appliedVersion);
     current.appliedVersion = appliedVersion;
     current.stalledTicks = isStalled ? current.stalledTicks + 1 : 0;
+    if (++current.ageTicks > MAX_SUSPECTED_TICKS) {
+      lostReplicaIds.clear();
+    }
     if (++current.silentTicks > MAX_SILENT_TICKS) {
       current.fail("it does not answer");
     } else if (current.stalledTicks > MAX_STALLED_TICKS) {
@@ -114,6 +130,7 @@ final class SourceConnection implements Cancellable {
     private long appliedVersion;
     private int silentTicks;
     private int stalledTicks;
+    private long ageTicks;
 
     Attempt(ReplicaConnection replica) {
       this.replica = replica;
@@ -140,13 +157,35 @@ final class SourceConnection implements Cancellable {
         }
       } else if (attempt == this && !(response instanceof ChangeStreamResponse.Heartbeat)) {
         refusalCount = 0;
+        if (response instanceof ChangeStreamResponse.Changes changes
+            && !changes.position().equals(position)) {
+          position = changes.position();
+          lostReplicaIds.clear();
+        }
         listener.accept(replica.getId(), response);
       }
     }
 
     @Override
     public void onClose(Link<ChangeStreamRequest> closed) {
+      if (attempt == this && link != null) {
+        recordLoss();
+      }
       fail("its connection has ended");
+    }
+
+    /** The request can be the cause, so the remaining replicas are spared it. */
+    private void recordLoss() {
+      lostReplicaIds.add(replica.getId());
+      if (lostReplicaIds.size() >= MAX_LOST_REPLICAS) {
+        listener.accept(
+            replica.getId(),
+            new ChangeStreamResponse.Failed(
+                SqlError.of(
+                    SqlError.CANNOT_CONNECT_NOW,
+                    String.join(" and ", lostReplicaIds)
+                        + " have failed at the same position of this change stream")));
+      }
     }
 
     void fail(String reason) {

@@ -19,12 +19,18 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs one {@code START_REPLICATION}: it passes a replica's messages to the consumer, and the
  * consumer's progress to the slot. It holds at most one window of {@link ChangeStreamRequest}.
  */
 public final class StreamRelay {
+  private static final Logger LOG = LoggerFactory.getLogger(StreamRelay.class);
+  private static final SqlError INCOMPLETE_ROW =
+      SqlError.of("08006", "the change stream has ended inside a row");
+
   private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
   private static final int CONFIRMATION_TICKS = 10;
 
@@ -43,11 +49,13 @@ public final class StreamRelay {
     void close(SqlError error);
   }
 
+  private final Reactor reactor;
   private final SlotClient slots;
   private final ReplicationCommand.StartReplication command;
   private final Client client;
   private final InstantSource clock;
   private final CompletableFuture<Void> end = new CompletableFuture<>();
+  private final FragmentTracker fragments = new FragmentTracker();
   private final SourceConnection source;
   private final Cancellable timer;
 
@@ -64,6 +72,7 @@ public final class StreamRelay {
   private long tick;
   private int silentTicks;
   private boolean isConfirming;
+  private boolean isFinishing;
   private boolean isStopped;
 
   /** The session has acquired {@code slot}, and has sent CopyBothResponse. */
@@ -75,6 +84,7 @@ public final class StreamRelay {
       ReplicationCommand.StartReplication command,
       Client client,
       InstantSource clock) {
+    this.reactor = reactor;
     this.slots = slots;
     this.command = command;
     this.client = client;
@@ -111,6 +121,16 @@ public final class StreamRelay {
     if (unacknowledgedBytes > 0 && client.isWritable()) {
       source.send(new ChangeStreamRequest.Acknowledge(unacknowledgedBytes));
       unacknowledgedBytes = 0;
+      // A consumer sends nothing before it has read the whole message.
+      silentTicks = fragments.isInsideMessage() ? 0 : silentTicks;
+    }
+  }
+
+  /** Like {@link #stop}, once the consumer has the rest of its current message. */
+  public void finish() {
+    isFinishing = true;
+    if (!fragments.isInsideMessage()) {
+      stop();
     }
   }
 
@@ -135,6 +155,11 @@ public final class StreamRelay {
                   end.completeExceptionally(failure);
                 }
               });
+      if (fragments.isInsideMessage()) {
+        // The consumer would read any reply as a part of its row.
+        LOG.info("a change stream ends inside a row: {}", String.valueOf(failure));
+        reactor.execute(() -> client.close(INCOMPLETE_ROW));
+      }
     }
     return null;
   }
@@ -142,6 +167,8 @@ public final class StreamRelay {
   /** Acquiring the slot again checks the position against the versions that were skipped since. */
   private CompletableFuture<ChangeStreamRequest> createRequest() {
     unacknowledgedBytes = 0;
+    fragments.beginSource();
+    source.send(ChangeStreamRequest.ACCEPT_FRAGMENTS);
     StreamPosition start = position;
     CompletableFuture<SlotResult> acquisition =
         slots.acquireSlot(command.slot(), start.version() + Long.signum(start.changeCount()));
@@ -168,12 +195,20 @@ public final class StreamRelay {
 
   private void onResponse(String replicaId, ChangeStreamResponse response) {
     if (response instanceof ChangeStreamResponse.Changes changes) {
+      byte[] messages = fragments.selectNewBytes(changes.messages());
+      if (messages == null) {
+        stopWith(new IllegalStateException(replicaId + " has formatted the row differently"));
+        return;
+      }
       position = changes.position();
       lastChangeVersion = Math.max(lastChangeVersion, changes.lastChangeVersion());
-      if (changes.messages().length > 0) {
-        client.send(changes.messages());
-        unacknowledgedBytes += changes.messages().length;
-        acknowledgeBytes();
+      if (messages.length > 0) {
+        client.send(messages);
+      }
+      unacknowledgedBytes += changes.messages().length;
+      acknowledgeBytes();
+      if (isFinishing) {
+        finish();
       }
     } else if (response instanceof ChangeStreamResponse.Lost lost) {
       source.cancel();
@@ -188,6 +223,7 @@ public final class StreamRelay {
       client.close(SqlError.of("08006", "terminating the stream due to replication timeout"));
       return;
     }
+    acknowledgeBytes();
     boolean isKeepaliveDue = ++tick % KEEPALIVE_TICKS == 0;
     if (isKeepaliveDue || position.version() > keepaliveVersion) {
       sendKeepalive();
@@ -201,7 +237,7 @@ public final class StreamRelay {
   }
 
   private void sendKeepalive() {
-    if (!isStopped && client.isWritable()) {
+    if (!isStopped && !fragments.isInsideMessage() && client.isWritable()) {
       keepaliveVersion = position.version();
       client.send(
           WireFormat.toBytes(

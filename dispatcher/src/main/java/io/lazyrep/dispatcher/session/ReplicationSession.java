@@ -296,7 +296,8 @@ final class ReplicationSession implements StreamRelay.Client {
                   callback);
           return () -> {
             delivery.cancel();
-            stopStream();
+            relay = null;
+            started.stop();
           };
         },
         Runnable::run);
@@ -305,7 +306,10 @@ final class ReplicationSession implements StreamRelay.Client {
   private void handleStreamMessage(StreamRelay current, int type, ByteBuf body) {
     switch (type) {
       case 'd' -> current.handleFeedback(body);
-      case 'c' -> stopStream();
+      case 'c' -> {
+        relay = null;
+        current.finish();
+      }
       case 'X' -> connection.close(null);
       default ->
           throw new SqlErrorException(

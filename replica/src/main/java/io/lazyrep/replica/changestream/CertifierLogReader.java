@@ -9,6 +9,7 @@ import io.lazyrep.core.runtime.Reactor;
 import io.lazyrep.core.writeset.CommittedWriteset;
 import io.lazyrep.replica.engine.ChangeSource;
 import io.lazyrep.replica.engine.ChangeSource.LostVersionException;
+import io.lazyrep.replica.engine.StreamMemory;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -25,6 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class CertifierLogReader implements ChangeSource.LogReader {
   private static final int MAX_QUEUED_BYTES = 2 << 20;
+
+  /** Of an entry's records, its writesets, their rows and their unquoted values, three coexist. */
+  private static final int ENTRY_COPY_COUNT = 3;
+
   private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
   /** For this long, a single certifier may send nothing. */
@@ -41,7 +46,9 @@ final class CertifierLogReader implements ChangeSource.LogReader {
   // The state of the reading thread.
   private final WritesetList.Decoder decoder = new WritesetList.Decoder();
   private final Deque<CommittedWriteset> decoded = new ArrayDeque<>();
+  private final StreamMemory memory;
   private long nextVersion;
+  private boolean isInsideEntry;
 
   // The state of the event loop.
   private @Nullable RecordStream stream;
@@ -55,7 +62,9 @@ final class CertifierLogReader implements ChangeSource.LogReader {
   private int silentTicks;
   private boolean hasSourceDelivered;
 
-  CertifierLogReader(Reactor reactor, List<String> certifierIds, long firstVersion) {
+  CertifierLogReader(
+      Reactor reactor, List<String> certifierIds, long firstVersion, StreamMemory memory) {
+    this.memory = memory;
     this.reactor = reactor;
     this.certifierIds = certifierIds;
     nextVersion = firstVersion;
@@ -68,7 +77,8 @@ final class CertifierLogReader implements ChangeSource.LogReader {
   }
 
   @Override
-  public @Nullable CommittedWriteset pollWriteset() {
+  public @Nullable CommittedWriteset pollWriteset() throws InterruptedException {
+    releaseCompletedEntry();
     while (decoded.isEmpty() && !queue.isEmpty()) {
       decodeRecord(queue.remove().get());
     }
@@ -78,6 +88,7 @@ final class CertifierLogReader implements ChangeSource.LogReader {
   @Override
   public CommittedWriteset takeWriteset() throws InterruptedException {
     while (decoded.isEmpty()) {
+      releaseCompletedEntry();
       decodeRecord(queue.take().get());
     }
     return decoded.remove();
@@ -85,10 +96,23 @@ final class CertifierLogReader implements ChangeSource.LogReader {
 
   @Override
   public void close() {
+    memory.close();
     reactor.execute(this::stopReading);
   }
 
-  private void decodeRecord(LogRecord record) {
+  private void releaseCompletedEntry() {
+    if (decoded.isEmpty() && !isInsideEntry) {
+      memory.close();
+    }
+  }
+
+  private void decodeRecord(LogRecord record) throws InterruptedException {
+    if (record.partIndex() == 0 && !record.isLastPart()) {
+      memory.resize(
+          (long) ENTRY_COPY_COUNT * record.partCount() * record.payload().length,
+          "a transaction of the change stream");
+    }
+    isInsideEntry = !record.isLastPart();
     long previousBytes = queuedBytes.getAndAdd(-record.payload().length);
     if (previousBytes > MAX_QUEUED_BYTES
         && previousBytes - record.payload().length <= MAX_QUEUED_BYTES) {

@@ -13,12 +13,17 @@ import io.lazyrep.replica.ReplicaAgent;
 import io.lazyrep.replica.engine.ChangeSource;
 import io.lazyrep.replica.engine.ChangeSource.LostVersionException;
 import io.lazyrep.replica.engine.EngineUnavailableException;
+import io.lazyrep.replica.engine.StreamMemory;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +43,7 @@ public final class ChangeStreamConnection
   private final Semaphore permits;
   private final Semaphore window = new Semaphore(ChangeStreamRequest.WINDOW_BYTES);
   private final CompletableFuture<Void> closure = new CompletableFuture<>();
+  private volatile boolean acceptsFragments;
 
   /**
    * {@code workers} must have a thread for each task. Each request takes one of {@code permits}.
@@ -71,6 +77,9 @@ public final class ChangeStreamConnection
   @Override
   public void onMessage(Link<ChangeStreamResponse> link, ChangeStreamRequest request) {
     if (request instanceof ChangeStreamRequest.Acknowledge acknowledgement) {
+      if (request.equals(ChangeStreamRequest.ACCEPT_FRAGMENTS)) {
+        acceptsFragments = true;
+      }
       window.release(acknowledgement.byteCount());
       return;
     } else if (!permits.tryAcquire()) {
@@ -166,13 +175,23 @@ public final class ChangeStreamConnection
   private final class StreamContext implements ChangeSource.Context {
     private final Link<ChangeStreamResponse> link;
 
+    private final AtomicLong reservedBytes = new AtomicLong();
+
+    /** The start of the next response to a dispatcher that accepts only whole messages. */
+    private final List<byte[]> heldFragments = new ArrayList<>();
+
     StreamContext(Link<ChangeStreamResponse> link) {
       this.link = link;
     }
 
     @Override
     public ChangeSource.LogReader openLog(long firstVersion) {
-      return new CertifierLogReader(reactor, certifierIds, firstVersion);
+      return new CertifierLogReader(reactor, certifierIds, firstVersion, createMemory());
+    }
+
+    @Override
+    public StreamMemory createMemory() {
+      return new StreamMemory(reservedBytes);
     }
 
     @Override
@@ -200,8 +219,27 @@ public final class ChangeStreamConnection
     /** A message can exceed the window, which then stays closed until it is acknowledged. */
     @Override
     public void sendChanges(ChangeStreamResponse.Changes changes) throws InterruptedException {
-      link.send(changes);
-      window.acquire(changes.messages().length);
+      ChangeStreamResponse.Changes response = changes;
+      if (!heldFragments.isEmpty()) {
+        heldFragments.add(changes.messages());
+        byte[] joined =
+            ByteBufUtil.getBytes(Unpooled.wrappedBuffer(heldFragments.toArray(byte[][]::new)));
+        heldFragments.clear();
+        response =
+            new ChangeStreamResponse.Changes(
+                joined, changes.position(), changes.lastChangeVersion());
+      }
+      link.send(response);
+      window.acquire(response.messages().length);
+    }
+
+    @Override
+    public void sendFragment(ChangeStreamResponse.Changes changes) throws InterruptedException {
+      if (acceptsFragments) {
+        sendChanges(changes);
+      } else {
+        heldFragments.add(changes.messages());
+      }
     }
   }
 }

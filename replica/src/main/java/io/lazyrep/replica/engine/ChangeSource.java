@@ -12,17 +12,23 @@ public interface ChangeSource {
   interface Context {
     LogReader openLog(long firstVersion);
 
+    /** Returns an empty part of the stream's memory. */
+    StreamMemory createMemory();
+
     /** Returns the applied version, once that is at least {@code version}. */
     long awaitApplied(long version) throws InterruptedException;
 
     /** Waits while the consumer is behind. */
     void sendChanges(ChangeStreamResponse.Changes changes) throws InterruptedException;
+
+    /** Like {@link #sendChanges}, for bytes that end inside the message of a row. */
+    void sendFragment(ChangeStreamResponse.Changes changes) throws InterruptedException;
   }
 
-  /** Reads consecutive writesets, with bounded memory. */
+  /** Reads consecutive writesets. Each has memory for its decoding, until the next is read. */
   interface LogReader extends AutoCloseable {
     /** Returns null unless the next writeset has arrived. */
-    @Nullable CommittedWriteset pollWriteset();
+    @Nullable CommittedWriteset pollWriteset() throws InterruptedException;
 
     /** Throws {@link LostVersionException} if the log no longer has the next writeset. */
     CommittedWriteset takeWriteset() throws InterruptedException;

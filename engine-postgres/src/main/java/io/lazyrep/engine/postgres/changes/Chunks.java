@@ -36,9 +36,14 @@ public final class Chunks {
     return chunk.toByteArray();
   }
 
+  /** Returns the size of the steps of the chunk that begins with {@code firstSlice}. */
+  public static int readDecodedSize(byte[] firstSlice) {
+    return ByteBuffer.wrap(firstSlice).getInt();
+  }
+
   /** Decodes the chunk that consists of {@code slices}. */
   public static List<Step> decodeChunk(List<byte[]> slices) {
-    byte[] encoded = new byte[ByteBuffer.wrap(slices.get(0)).getInt()];
+    byte[] encoded = new byte[readDecodedSize(slices.get(0))];
     Inflater inflater = new Inflater();
     try {
       int length = 0;

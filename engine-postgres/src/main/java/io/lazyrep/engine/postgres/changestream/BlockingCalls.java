@@ -1,10 +1,13 @@
 package io.lazyrep.engine.postgres.changestream;
 
+import io.lazyrep.core.SqlError;
+import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.certification.client.CertifierClient;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.runtime.Futures;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.connection.Row;
 import io.lazyrep.replica.engine.EngineUnavailableException;
 import java.util.List;
@@ -16,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a stream's thread use the server and the certifiers, whose clients belong to {@code
- * eventLoop}. A failure is an {@link EngineUnavailableException}.
+ * eventLoop}. A failure is an {@link EngineUnavailableException}, except for a limit that every
+ * server has.
  */
 record BlockingCalls(Executor eventLoop, BackendConnection connection, CertifierClient certifier) {
   List<Row> query(String sql, @Nullable Object... parameters) throws InterruptedException {
@@ -46,8 +50,12 @@ record BlockingCalls(Executor eventLoop, BackendConnection connection, Certifier
       return future.get();
     } catch (ExecutionException failure) {
       Throwable cause = failure.getCause();
-      throw new EngineUnavailableException(
-          String.valueOf(Futures.unwrap(cause == null ? failure : cause)));
+      Throwable reason = Futures.unwrap(cause == null ? failure : cause);
+      if (reason instanceof PostgresException error
+          && error.getSqlState().equals(SqlError.PROGRAM_LIMIT_EXCEEDED)) {
+        throw new SqlErrorException(error.toSqlError());
+      }
+      throw new EngineUnavailableException(String.valueOf(reason));
     }
   }
 }

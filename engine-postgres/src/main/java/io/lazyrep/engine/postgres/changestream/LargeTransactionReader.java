@@ -7,6 +7,7 @@ import io.lazyrep.engine.postgres.changes.Step;
 import io.lazyrep.replica.engine.ChangeSource;
 import io.lazyrep.replica.engine.ChangeSource.LogReader;
 import io.lazyrep.replica.engine.ChangeSource.LostVersionException;
+import io.lazyrep.replica.engine.StreamMemory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -19,6 +20,11 @@ import java.util.Map;
  */
 final class LargeTransactionReader {
   private static final long FIRST_SEARCH_VERSIONS = 1024;
+
+  /** Its slices, their inflated form and its rows. Later, the rows and their unquoted values. */
+  private static final int CHUNK_COPY_COUNT = 3;
+
+  private static final String SUBJECT = "a row of the change stream";
 
   /** Receives the steps of the chunk that ends at {@code version}. */
   interface ChunkListener {
@@ -50,16 +56,20 @@ final class LargeTransactionReader {
     Long knownVersion = firstVersionsById.get(largeId);
     List<byte[]> slices = new ArrayList<>();
     try (LogReader log =
-        context.openLog(knownVersion == null ? findFirstPart(largeId) : knownVersion)) {
+            context.openLog(knownVersion == null ? findFirstPart(largeId) : knownVersion);
+        StreamMemory memory = context.createMemory()) {
       for (CommittedWriteset writeset = log.takeWriteset();
           writeset.version() < commitVersion;
           writeset = log.takeWriteset()) {
         if (LargeRecord.decode(writeset.changes()) instanceof LargeRecord.Part part
             && part.largeId() == largeId) {
+          if (slices.isEmpty()) {
+            memory.resize((long) CHUNK_COPY_COUNT * Chunks.readDecodedSize(part.bytes()), SUBJECT);
+          }
           slices.add(part.bytes());
           if (part.end() != LargeRecord.End.NOTHING) {
-            listener.onChunk(writeset.version(), Chunks.decodeChunk(slices));
-            slices.clear();
+            listener.onChunk(writeset.version(), takeSteps(slices, memory));
+            memory.close();
           }
           if (part.end() == LargeRecord.End.TRANSACTION) {
             return;
@@ -68,6 +78,16 @@ final class LargeTransactionReader {
       }
     }
     throw new IllegalStateException("version " + commitVersion + " has no last part");
+  }
+
+  /** Empties {@code slices}, and frees their part of {@code memory}. */
+  private static List<Step> takeSteps(List<byte[]> slices, StreamMemory memory)
+      throws InterruptedException {
+    long byteCount = Chunks.readDecodedSize(slices.get(0));
+    List<Step> steps = Chunks.decodeChunk(slices);
+    slices.clear();
+    memory.resize((CHUNK_COPY_COUNT - 1) * byteCount, SUBJECT);
+    return steps;
   }
 
   /** Searches backward in ranges that double, and that halve where the log is truncated. */

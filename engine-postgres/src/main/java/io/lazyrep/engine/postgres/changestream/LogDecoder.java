@@ -41,19 +41,23 @@ final class LogDecoder {
     schema.loadVersion(request.position().version());
     try (LogReader log = context.openLog(request.position().version() + 1)) {
       while (!Thread.interrupted()) {
-        CommittedWriteset writeset = log.pollWriteset();
-        if (writeset == null) {
-          writer.flush();
-          writeset = log.takeWriteset();
-        }
-        if (writeset.version() > appliedVersion) {
-          writer.flush();
-          awaitApplied(writeset.version());
-        }
-        decodeWriteset(skippedVersions.filterWriteset(writeset));
+        decodeNextVersion(log);
       }
     }
     throw new InterruptedException();
+  }
+
+  private void decodeNextVersion(LogReader log) throws InterruptedException {
+    CommittedWriteset writeset = log.pollWriteset();
+    if (writeset == null) {
+      writer.flush();
+      writeset = log.takeWriteset();
+    }
+    if (writeset.version() > appliedVersion) {
+      writer.flush();
+      awaitApplied(writeset.version());
+    }
+    decodeWriteset(skippedVersions.filterWriteset(writeset));
   }
 
   private void decodeWriteset(CommittedWriteset writeset) throws InterruptedException {

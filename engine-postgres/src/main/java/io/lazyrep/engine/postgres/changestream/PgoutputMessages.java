@@ -62,8 +62,7 @@ final class PgoutputMessages {
   }
 
   /** An update has the whole new row, and no old one, because its key is unchanged. */
-  static void writeRow(
-      ByteBuf output, RowChange change, PublishedTable table, byte[][] tuple, boolean isBinary) {
+  static void writeRowHeader(ByteBuf output, RowChange change, PublishedTable table) {
     output.writeByte(
         switch (change) {
           case INSERT -> 'I';
@@ -73,14 +72,6 @@ final class PgoutputMessages {
     output.writeInt((int) table.target().oid());
     output.writeByte(
         change != RowChange.DELETE ? 'N' : table.target().hasFullIdentity() ? 'O' : 'K');
-    output.writeShort(tuple.length);
-    for (byte[] value : tuple) {
-      if (value == null) {
-        output.writeByte('n');
-      } else {
-        output.writeByte(isBinary ? 'b' : 't').writeInt(value.length).writeBytes(value);
-      }
-    }
   }
 
   /** It has no options, because the log lists the tables that {@code CASCADE} has reached. */

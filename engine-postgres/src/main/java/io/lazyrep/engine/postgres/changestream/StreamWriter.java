@@ -1,18 +1,15 @@
 package io.lazyrep.engine.postgres.changestream;
 
 import io.lazyrep.core.changestream.ChangeStreamRequest;
-import io.lazyrep.core.changestream.ChangeStreamResponse;
 import io.lazyrep.core.changestream.Lsn;
 import io.lazyrep.core.changestream.StreamPosition;
 import io.lazyrep.engine.postgres.changes.RowImage;
 import io.lazyrep.pgwire.ReplicationMessages;
-import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.replica.engine.ChangeSource;
+import io.lazyrep.replica.engine.StreamMemory;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import java.time.Instant;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,14 +26,15 @@ final class StreamWriter {
   /** As in PostgreSQL, a description has no position of its own. */
   private static final long NO_LSN = 0;
 
-  private record Message(long lsn, Consumer<ByteBuf> writer) {}
+  private interface Message {
+    void writeTo(StreamOutput output) throws InterruptedException;
+  }
 
-  private final BlockingCalls calls;
   private final ChangeSource.Context context;
   private final ValueFormatter values;
   private final CommitClock clock;
   private final Map<Long, PublishedTable> describedTables = new HashMap<>();
-  private final List<Message> batch = new ArrayList<>();
+  private final Deque<Message> batch = new ArrayDeque<>();
   private long batchBytes;
   private StreamPosition sentPosition;
   private long completedVersion;
@@ -52,9 +50,8 @@ final class StreamWriter {
 
   StreamWriter(
       BlockingCalls calls, ChangeSource.Context context, ChangeStreamRequest.Start request) {
-    this.calls = calls;
     this.context = context;
-    values = new ValueFormatter(request.isBinary());
+    values = new ValueFormatter(calls, request.isBinary());
     clock = new CommitClock(calls);
     sentPosition = request.position();
     completedVersion = sentPosition.version();
@@ -82,10 +79,21 @@ final class StreamWriter {
     long lsn = Lsn.ofChange(lsnVersion, lsnIndex++);
     if (tryBeginChange(lsn)) {
       describeTable(table);
-      byte[][] tuple = values.createTuple(table, row, change == RowChange.DELETE);
-      boolean isBinary = values.isBinary(table);
-      addMessage(lsn, output -> PgoutputMessages.writeRow(output, change, table, tuple, isBinary));
-      batchBytes += row.getBytes().length;
+      ValueFormatter.Tuple tuple = values.createTuple(table, row, change == RowChange.DELETE);
+      StreamPosition reached = new StreamPosition(completedVersion, changeCount);
+      batch.add(
+          output -> {
+            try (StreamMemory memory = context.createMemory()) {
+              values.completeTuple(tuple, memory);
+              output.writeRow(
+                  lsn,
+                  buffer -> PgoutputMessages.writeRowHeader(buffer, change, table),
+                  tuple.values,
+                  values.isBinary(table));
+              output.advanceTo(reached);
+            }
+          });
+      batchBytes += MESSAGE_OVERHEAD_BYTES + row.getBytes().length;
       flushIfFull();
     }
   }
@@ -95,6 +103,7 @@ final class StreamWriter {
     if (tryBeginChange(lsn)) {
       tables.forEach(this::describeTable);
       addMessage(lsn, output -> PgoutputMessages.writeTruncate(output, tables));
+      addPosition(new StreamPosition(completedVersion, changeCount));
     }
   }
 
@@ -109,6 +118,7 @@ final class StreamWriter {
       long timestamp = commitTimestamp;
       addMessage(
           Lsn.ofEnd(version), output -> PgoutputMessages.writeCommit(output, version, timestamp));
+      addPosition(new StreamPosition(version, 0));
     }
     changeCount = 0;
     omittedChangeCount = 0;
@@ -123,20 +133,15 @@ final class StreamWriter {
     if (position.equals(sentPosition)) {
       return;
     }
-    values.formatPending(calls);
-    ByteBuf output = Unpooled.buffer(Math.toIntExact(batchBytes));
-    long sendTimestamp = ReplicationMessages.toTimestamp(Instant.now());
-    for (Message message : batch) {
-      int lengthIndex = ReplicationMessages.beginData(output, message.lsn(), sendTimestamp);
-      message.writer().accept(output);
-      WireFormat.endMessage(output, lengthIndex);
+    values.formatPending();
+    StreamOutput output = new StreamOutput(context, sentPosition, lastChangeVersion);
+    // Removing each message frees its long values before the next one gets its own.
+    while (!batch.isEmpty()) {
+      batch.remove().writeTo(output);
     }
-    batch.clear();
     batchBytes = 0;
     sentPosition = position;
-    context.sendChanges(
-        new ChangeStreamResponse.Changes(
-            ByteBufUtil.getBytes(output), position, lastChangeVersion));
+    output.finishAt(position);
   }
 
   /** Returns false if the consumer already has the change. */
@@ -165,8 +170,12 @@ final class StreamWriter {
   }
 
   private void addMessage(long lsn, Consumer<ByteBuf> writer) {
-    batch.add(new Message(lsn, writer));
+    batch.add(output -> output.writeMessage(lsn, writer));
     batchBytes += MESSAGE_OVERHEAD_BYTES;
+  }
+
+  private void addPosition(StreamPosition reached) {
+    batch.add(output -> output.advanceTo(reached));
   }
 
   private void flushIfFull() throws InterruptedException {
