@@ -46,7 +46,13 @@ public sealed interface Outcome {
    * The replica ended the whole transaction: it blocked the applier, exceeded a limit, was
    * cancelled before it started, or the engine failed. Codes 40001 and 57P03 allow a retry.
    */
-  record Aborted(SqlError error) implements Outcome {}
+  record Aborted(SqlError error) implements Outcome {
+    /** The replica has lost the attempt, or the engine's process that ran it. */
+    public static final SqlError REPLICA_FAILED =
+        SqlError.of(
+            SqlError.SERIALIZATION_FAILURE,
+            "the transaction was aborted because its replica failed");
+  }
 
   /** The reply to a RollBack under the lease, if the attempt has had its locks until then. */
   record RolledBack() implements Outcome {}

@@ -203,8 +203,9 @@ public final class BatchExecution implements Execution, Watchdog.Watched, LockCa
       }
     } else if (state instanceof Starting starting) {
       starting.hedgedExecution().check(nowNanos);
-      if (isLate && !starting.hedgedExecution().isProgressing(nowNanos)) {
-        fail(ClusterErrors.NO_FRESH_REPLICA);
+      SqlError failure = transaction.findRepeatedFailure();
+      if ((isLate || failure != null) && !starting.hedgedExecution().isProgressing(nowNanos)) {
+        fail(failure == null ? ClusterErrors.NO_FRESH_REPLICA : failure);
       }
     } else if (state.phase() == Phase.AWAITING_ANALYSIS) {
       if (isLate) {

@@ -231,7 +231,11 @@ public final class HedgedExecution implements Attempt.Listener {
 
   @Override
   public void onDone(Attempt attempt, byte[] messages, Completion completion) {
-    if (!isDecided && completion.outcome() instanceof Outcome.Aborted) {
+    if (!isDecided && completion.outcome() instanceof Outcome.Aborted aborted) {
+      if (aborted.error().equals(Outcome.Aborted.REPLICA_FAILED)
+          || aborted.error().equals(attempt.getReplica().createFailureError())) {
+        transaction.recordReplicaFailure(attempt.getReplica().getId());
+      }
       if (older != null) {
         newer = attempt == newer ? older : newer;
         older = null;
@@ -282,6 +286,7 @@ public final class HedgedExecution implements Attempt.Listener {
 
   private void resend(@Nullable ReplicaConnection candidate, long nowNanos, boolean needsNoPermit) {
     if (candidate == null
+        || transaction.findRepeatedFailure() != null
         || (older != null && candidate == older.getReplica())
         || candidate.getOverdueNanos(nowNanos) > 0
         || !canCatchUp(candidate, nowNanos)) {
@@ -338,7 +343,7 @@ public final class HedgedExecution implements Attempt.Listener {
   }
 
   private void launch(@Nullable ReplicaConnection replica) {
-    if (replica == null) {
+    if (replica == null || transaction.findRepeatedFailure() != null) {
       return;
     }
     TransactionStart first = transaction.hasStarted() ? transaction.findFirstStart() : null;

@@ -9,6 +9,7 @@ import io.lazyrep.dispatcher.contention.ContentionState;
 import io.lazyrep.dispatcher.freshness.Freshness;
 import io.lazyrep.dispatcher.freshness.StatementFreshness;
 import io.lazyrep.dispatcher.model.Batch;
+import io.lazyrep.dispatcher.model.ClusterErrors;
 import io.lazyrep.dispatcher.model.DispatcherMetrics;
 import io.lazyrep.dispatcher.model.LocalState;
 import io.lazyrep.dispatcher.model.TransactionHistory;
@@ -23,6 +24,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one client transaction, which can span several attempts. */
@@ -55,6 +58,9 @@ public final class Transaction {
   /** The client of a transaction that is idle for this long may rely on the locks of its writes. */
   private static final long IDLE_WRITER_NANOS = 150_000_000;
 
+  /** A request that this many replicas have not survived may be the cause. */
+  private static final int MAX_FAILED_REPLICAS = 2;
+
   private static final int SAVEPOINT_OVERHEAD_BYTES = 256;
 
   private final List<Savepoint> savepoints = new ArrayList<>();
@@ -71,6 +77,9 @@ public final class Transaction {
   private boolean hasReportedAbort;
   private DispatcherMetrics.@Nullable TransactionOutcome failure;
   private @Nullable TransactionId revealedId;
+
+  /** The replicas that have failed during the attempts of its current batch. */
+  private Set<String> failedReplicaIds = Set.of();
 
   /** The attempt whose results the client has seen. */
   private @Nullable Attempt attempt;
@@ -255,7 +264,22 @@ public final class Transaction {
     return wasOptimistic;
   }
 
+  public void recordReplicaFailure(String replicaId) {
+    failedReplicaIds = new TreeSet<>(failedReplicaIds);
+    failedReplicaIds.add(replicaId);
+  }
+
+  /** Returns the error of the current batch if it must not reach a further replica, or null. */
+  public @Nullable SqlError findRepeatedFailure() {
+    return failedReplicaIds.size() < MAX_FAILED_REPLICAS
+        ? null
+        : ClusterErrors.createConflict(
+            "the failure of " + String.join(" and ", failedReplicaIds),
+            "Each of them ran this request, which may be the cause.");
+  }
+
   public void recordBatchArrival(long nowNanos) {
+    failedReplicaIds = Set.of();
     wasIdleAfterWrite |= nowNanos - writerIdleSinceNanos.orElse(nowNanos) > IDLE_WRITER_NANOS;
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lazyrep.pgwire.BindArguments;
 import io.lazyrep.pgwire.FrontendMessages;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -185,6 +186,27 @@ class FailureTest {
     cluster.replicas.forEach(replica -> replica.isEngineStalled = false);
     assertThat(client.awaitReady()).isEqualTo("C:UPDATE Z:I");
     assertThat(cluster.getCount("retries")).isEqualTo(1);
+  }
+
+  @Test
+  void sparesTheThirdReplicaAStatementThatTwoHaveNotSurvived() {
+    cluster.replicas.forEach(replica -> replica.isEngineStalled = true);
+    client.startQuery("UPDATE seats");
+    List<FakeReplica> survivors = new ArrayList<>(cluster.replicas);
+    for (int millis = 0; millis < 500; millis++) {
+      cluster.runForMillis(1);
+      for (FakeReplica replica : List.copyOf(survivors)) {
+        if (!replica.attempts.isEmpty()) {
+          replica.reactor.crash();
+          survivors.remove(replica);
+        }
+      }
+    }
+    assertThat(survivors).hasSize(1);
+    assertThat(client.awaitReady()).isEqualTo("E:40001 Z:I");
+
+    survivors.get(0).isEngineStalled = false;
+    assertThat(client.query("UPDATE seats")).isEqualTo("C:UPDATE Z:I");
   }
 
   @Test

@@ -40,9 +40,7 @@ public final class DispatcherConnection
 
   private static final SqlError OUT_OF_SERVICE =
       SqlError.of(SqlError.CANNOT_CONNECT_NOW, "the replica is recovering or overloaded");
-  static final SqlError ATTEMPT_LOST =
-      SqlError.of(
-          SqlError.SERIALIZATION_FAILURE, "the transaction was aborted because its replica failed");
+  static final SqlError ATTEMPT_LOST = Outcome.Aborted.REPLICA_FAILED;
 
   private final ReplicaAgent agent;
   private final Map<Long, AgentAttempt> attempts = new LinkedHashMap<>();

@@ -13,8 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /** The errors with which the engine ends a transaction. */
 public final class ExecutionErrors {
-  public static final SqlError ENGINE_FAILED =
-      createRetryable("the transaction was aborted because its replica failed");
+  public static final SqlError ENGINE_FAILED = Outcome.Aborted.REPLICA_FAILED;
   public static final SqlError BLOCKED_APPLIER =
       createRetryable("could not serialize access due to a concurrent commit");
   public static final SqlError SCHEMA_CHANGED =
