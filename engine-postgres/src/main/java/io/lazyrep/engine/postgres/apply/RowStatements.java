@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>With sequential scans off, an update or deletion can only be planned as one index lookup for
  * each row, even if the table was empty then. A missing row raises an error, so the commit needs no
  * second round trip. An update uses MERGE if the table supports it. Other statements look each row
- * up in a subquery and then go to its ctid.
+ * up in a subquery and then go to its ctid. At READ COMMITTED, the server skips a ctid whose row a
+ * concurrent commit has changed, so these statements compare their row counts.
  *
  * <p>A generated column that this replica computes must equal the origin's value, or the statement
  * fails: even a built-in immutable function, such as {@code age}, can depend on settings.
@@ -87,23 +88,33 @@ record RowStatements(String delete, @Nullable String update, String insert) {
       return buildMerge(table, fields);
     }
     int[] computedFields = listComputedFields(table);
-    String update =
-        "UPDATE ONLY %s t SET %s FROM (SELECT %s, %s AS row_id FROM %s OFFSET 0) s WHERE t.ctid = s.row_id"
-            .formatted(
-                table.name().toSql(),
-                fields.length == 0
-                    ? joinFields(computedFields, field -> quoteColumn(table, field) + " = DEFAULT")
-                    : joinFields(fields, field -> quoteColumn(table, field) + " = s.c" + field),
-                joinFields(
-                    IntStream.concat(IntStream.of(fields), IntStream.of(computedFields)).toArray(),
-                    field -> "c" + field),
-                buildLookup(table, isLegacy),
-                buildSource(table));
-    return isLegacy || computedFields.length == 0
-        ? update
-        : "WITH stored AS (%s RETURNING %s <> %s AS differs) SELECT %s FROM stored WHERE differs"
-            .formatted(
-                update, encodeComputedValues(table), encodeOriginValues(table), DIFFERENCE_CALL);
+    return """
+        WITH expected AS MATERIALIZED (SELECT %s, %s AS row_id FROM %s),
+        changed AS (
+          UPDATE ONLY %s t SET %s FROM expected s WHERE t.ctid = s.row_id RETURNING %s AS differs)
+        SELECT CASE WHEN bool_or(differs) THEN %s END, %s FROM changed
+        """
+        .formatted(
+            joinFields(
+                IntStream.concat(IntStream.of(fields), IntStream.of(computedFields)).toArray(),
+                field -> "c" + field),
+            buildLookup(table, isLegacy),
+            buildSource(table),
+            table.name().toSql(),
+            fields.length == 0
+                ? joinFields(computedFields, field -> quoteColumn(table, field) + " = DEFAULT")
+                : joinFields(fields, field -> quoteColumn(table, field) + " = s.c" + field),
+            isLegacy || computedFields.length == 0
+                ? "false"
+                : encodeComputedValues(table) + " <> " + encodeOriginValues(table),
+            DIFFERENCE_CALL,
+            buildRowCountCheck(table));
+  }
+
+  /** An aggregate over {@code changed} that fails unless {@code expected} has as many rows. */
+  private static String buildRowCountCheck(Table table) {
+    return "CASE WHEN count(*) <> (SELECT count(*) FROM expected) THEN %s END"
+        .formatted(buildMissingRowCall(table));
   }
 
   private static int[] listComputedFields(Table table) {
@@ -156,8 +167,17 @@ record RowStatements(String delete, @Nullable String update, String insert) {
   }
 
   private static String buildDelete(Table table, boolean isLegacy) {
-    return "DELETE FROM ONLY %s WHERE ctid = ANY (ARRAY(SELECT %s FROM %s))"
-        .formatted(table.name().toSql(), buildLookup(table, isLegacy), buildSource(table));
+    return """
+        WITH expected AS MATERIALIZED (SELECT %s AS row_id FROM %s),
+        changed AS (
+          DELETE FROM ONLY %s WHERE ctid = ANY (ARRAY(SELECT row_id FROM expected)) RETURNING true)
+        SELECT %s FROM changed
+        """
+        .formatted(
+            buildLookup(table, isLegacy),
+            buildSource(table),
+            table.name().toSql(),
+            buildRowCountCheck(table));
   }
 
   /** Deletes as many of the rows with each image as the array has, in one scan of the table. */
@@ -196,13 +216,14 @@ record RowStatements(String delete, @Nullable String update, String insert) {
         candidates AS (
           SELECT t.ctid AS row_id, %4$s AS image, %6$s AS computed FROM ONLY %1$s t
           WHERE (%4$s IN (SELECT image FROM expected)) %5$s
-          UNION ALL SELECT NULL, image, computed FROM expected)
-        DELETE FROM ONLY %1$s WHERE ctid = ANY (ARRAY(
+          UNION ALL SELECT NULL, image, computed FROM expected),
+        changed AS (DELETE FROM ONLY %1$s WHERE ctid = ANY (ARRAY(
           SELECT coalesce(row_id, %3$s) FROM (
             SELECT row_id, row_number() OVER (PARTITION BY image ORDER BY %8$s row_id) AS ordinal,
               count(*) FILTER (WHERE row_id IS NULL) OVER (PARTITION BY image) AS expected_count
             FROM %7$s) ranked
-          WHERE ordinal <= expected_count))
+          WHERE ordinal <= expected_count)) RETURNING true)
+        SELECT %9$s FROM changed
         """
         .formatted(
             table.name().toSql(),
@@ -212,7 +233,8 @@ record RowStatements(String delete, @Nullable String update, String insert) {
             test,
             table.hasComputedColumns() ? encodeComputedValues(table) : "true",
             rankedSource,
-            table.hasComputedColumns() ? "row_id IS NULL, differs," : "");
+            table.hasComputedColumns() ? "row_id IS NULL, differs," : "",
+            buildRowCountCheck(table));
   }
 
   private static String buildLookup(Table table, boolean isLegacy) {

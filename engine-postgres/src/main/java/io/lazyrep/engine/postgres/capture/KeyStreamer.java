@@ -50,18 +50,6 @@ final class KeyStreamer {
         && (block.hasOldImages() || !table.keys().constraintKeys().isEmpty());
   }
 
-  /** Whether {@link #streamKeys} runs queries, which an early apply could lock out. */
-  boolean needsQueries() {
-    return layout
-        .streamBlocks()
-        .anyMatch(
-            block -> {
-              Table table = catalog.findTable(block.oid());
-              return table != null
-                  && (table.keys().derivation() != null || needsVerification(table, block));
-            });
-  }
-
   private boolean needsVerification(Table table, RowBlock block) {
     return !header.changesSchema()
         && block.hasNewImages()

@@ -135,16 +135,10 @@ final class LargeSubmission {
                     catalog, Stream.concat(lockEvents.stream(), events.stream()).toList()));
     LargeUpload started = context.awaitOnLoop(() -> createUpload(headerFinisher.apply(header)));
     context.awaitOnLoop(started::begin);
-    // The locks keep conflicting writers away from the early apply. An idle cluster has none, so
-    // there the keys are certified while the replicas work.
-    boolean areKeysFirst = started.hasConcurrentCommits() || keys.needsQueries();
-    if (!areKeysFirst) {
-      logSteps(catalog, layout, started);
-    }
+    // The keys precede the rows, because only their locks keep conflicting writers away from the
+    // early apply: under the lease they are not certified.
     keys.streamKeys(accesses -> context.awaitOnLoop(() -> started.addKeys(accesses)));
-    if (areKeysFirst) {
-      logSteps(catalog, layout, started);
-    }
+    logSteps(catalog, layout, started);
     return context.awaitOnLoop(() -> awaitReplicas(header, started, ownApply));
   }
 

@@ -46,8 +46,8 @@ class UpdatePlanTest {
     List<String> plan = execute("EXPLAIN (COSTS OFF) EXECUTE update_rows('{}')");
     execute("DEALLOCATE update_rows");
 
-    assertThat(plan.get(0)).startsWith(expectedOperation);
     assertThat(plan)
+        .anyMatch(line -> line.contains(expectedOperation + " on t"))
         .anyMatch(line -> line.contains("Index Cond"))
         .noneMatch(line -> line.matches(".*(Seq Scan|Hash|Merge .*Join|Join Filter).*"));
   }
