@@ -3,8 +3,11 @@ package io.lazyrep.cli.admin;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
@@ -30,13 +33,23 @@ public final class Polling {
     waitUntil(duration, () -> false);
   }
 
-  /** Blocks until all {@code futures} are done, normally or not, or {@code timeout} has passed. */
+  /**
+   * Blocks until all {@code futures} are done, normally or not, or {@code timeout} has passed. It
+   * adds no dependent stage, which a pending future would retain after each call.
+   */
   public static void waitForAll(
       Duration timeout, Collection<? extends CompletableFuture<?>> futures) {
-    CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
-        .exceptionally(failure -> null)
-        .completeOnTimeout(null, timeout.toNanos(), TimeUnit.NANOSECONDS)
-        .join();
+    long deadline = System.nanoTime() + timeout.toNanos();
+    for (CompletableFuture<?> future : futures) {
+      try {
+        future.get(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
+      } catch (InterruptedException exception) {
+        Thread.currentThread().interrupt();
+        throw new IllegalStateException("interrupted while waiting for " + timeout, exception);
+      } catch (ExecutionException | CancellationException | TimeoutException ignored) {
+        // The caller reads the state of each future.
+      }
+    }
   }
 
   /** Cancels {@code future} if it is pending, and returns its value if it has one. */
