@@ -52,7 +52,12 @@ final class Connector<Q, R> implements Cancellable, LinkHandler<R, Q> {
     if (isCancelled || reactor.getEventLoop().isShuttingDown()) {
       return;
     }
-    NodeConfig node = transport.getNode(nodeId);
+    NodeConfig node = transport.findNode(nodeId);
+    if (node == null) {
+      logRejection("the configuration has no such node");
+      reactor.schedule(Duration.ofMillis(MAX_BACKOFF_MS), this::connect);
+      return;
+    }
     channel =
         new Bootstrap()
             .group(reactor.getEventLoop())

@@ -21,7 +21,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -160,8 +159,8 @@ public final class NettyTransport implements Transport {
     return cluster;
   }
 
-  NodeConfig getNode(String nodeId) {
-    return Objects.requireNonNull(nodes.get(nodeId), () -> "unknown node " + nodeId);
+  @Nullable NodeConfig findNode(String nodeId) {
+    return nodes.get(nodeId);
   }
 
   Compatibility getCompatibility() {

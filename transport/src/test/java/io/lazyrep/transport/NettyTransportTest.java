@@ -91,6 +91,21 @@ class NettyTransportTest {
   }
 
   @Test
+  void connectsToAnUnknownNodeOnceItIsConfigured() throws Exception {
+    startServer();
+    ClusterConfig cluster = createCluster("cluster", "secret");
+    NettyTransport transport =
+        new NettyTransport(
+            new ClusterConfig(
+                "cluster", "secret", EngineKind.EMBEDDED, "db", "owner", "", List.of(), Map.of()),
+            "command",
+            Compatibility.CURRENT);
+    NettyReactor reactor = connect(transport);
+    reactor.getEventLoop().submit(() -> transport.addNodes(cluster.nodes())).get();
+    assertThat(replies.take().number()).isEqualTo(GREETING);
+  }
+
+  @Test
   void refusesAnotherClusterAndAnotherSecret() throws InterruptedException {
     startServer();
     connect("other cluster", "secret");
@@ -175,25 +190,27 @@ class NettyTransportTest {
   }
 
   private void connect(String clusterId, String secret, Compatibility compatibility) {
-    Transport transport =
-        new NettyTransport(createCluster(clusterId, secret), "command", compatibility);
-    transports.add(transport);
-    transport
-        .createReactor("client")
-        .connect(
-            ECHO,
-            "server",
-            new LinkHandler<>() {
-              @Override
-              public void onOpen(Link<Packet> link) {
-                openedLinks.add(link);
-              }
+    connect(new NettyTransport(createCluster(clusterId, secret), "command", compatibility));
+  }
 
-              @Override
-              public void onMessage(Link<Packet> link, Packet message) {
-                replies.add(message);
-              }
-            });
+  private NettyReactor connect(NettyTransport transport) {
+    transports.add(transport);
+    NettyReactor reactor = transport.createReactor("client");
+    reactor.connect(
+        ECHO,
+        "server",
+        new LinkHandler<>() {
+          @Override
+          public void onOpen(Link<Packet> link) {
+            openedLinks.add(link);
+          }
+
+          @Override
+          public void onMessage(Link<Packet> link, Packet message) {
+            replies.add(message);
+          }
+        });
+    return reactor;
   }
 
   private ClusterConfig createCluster(String clusterId, String secret) {

@@ -86,7 +86,7 @@ final class BackupJob {
   CompletableFuture<ImageManifest> resumeBackup(
       ImageDirectory interrupted, boolean isComparisonOptional) {
     String sourceId = interrupted.getSourceId();
-    if (sourceId == null) {
+    if (sourceId == null || !replicaIds.contains(sourceId)) {
       return CompletableFuture.failedFuture(
           new ImageTransferException(
               "no replica has the image of the interrupted copy "

@@ -7,7 +7,8 @@ public interface Reactor extends Scheduler {
   /**
    * Keeps one connection to {@code nodeId} open until cancelled, and reconnects after each failure.
    * A paused or partitioned peer leaves the connection open and silent, so callers need their own
-   * timeouts. Closing a silent link forces a reconnection.
+   * timeouts. Closing a silent link forces a reconnection. A node that the configuration lacks is
+   * unreachable, because its id can come from a file or from a peer with another configuration.
    */
   <Q, R> Cancellable connect(Protocol<Q, R> protocol, String nodeId, LinkHandler<R, Q> handler);
 
