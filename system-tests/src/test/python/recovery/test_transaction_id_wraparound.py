@@ -78,6 +78,8 @@ def advance_ids(cluster, next_id, next_multixact):
         cluster.run_command("cluster", "stop-node", replica_id)
         data_directory = os.path.realpath(f"{get_data_directory(cluster, replica_id)}/engine/data")
         owner = dict(user=os.stat(data_directory).st_uid, cwd=data_directory, check=True)
+        # pg_resetwal resolves its absolute path, and the node's directory is private.
+        os.chown(get_data_directory(cluster, replica_id), owner["user"], -1)
         subprocess.run(["truncate", "--size=256K", f"pg_xact/{next_id >> 20:04X}",
                         f"pg_multixact/offsets/{next_multixact >> 16:04X}"], **owner)
         subprocess.run([f"{bin_directory}/pg_resetwal", "-x", str(next_id), "-m", f"{next_multixact},{next_multixact}",

@@ -17,6 +17,8 @@ def attach_server(cluster, settings):
     os.mkdir(socket_directory, 0o700)
     user_id = os.stat(f"{node_directory}/engine/data").st_uid
     os.chown(socket_directory, user_id, -1)
+    # The node runs as root here, and not as the server's user.
+    os.chown(node_directory, user_id, -1)
     cluster.run_command("cluster", "stop-node", "replica-1")
     # The command times out, because the replica waits for its server.
     cluster.run_command("cluster", "up", "--set=postgres.attached_replicas=replica-1", "--timeout=1", check=False)

@@ -44,7 +44,7 @@ public final class ConfigWriter {
       #   port            traffic between nodes
       #   http_port       /metrics, /health and the status page
       #   sql_port        PostgreSQL clients (dispatchers only)
-      #   data_directory  all state of the node
+      #   data_directory  all state of the node, which sets its mode to 0700
       #   zone            optional: a dispatcher prefers the replicas of its own zone
       """;
 

@@ -16,6 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -89,7 +90,10 @@ public final class LocalNode {
 
   /** Starts a detached process. Returns nothing if the node already runs. */
   Optional<Process> start() throws IOException {
-    Files.createDirectories(getLogFile().getParent());
+    // Errors and the slow-query log can contain values of rows.
+    Files.setPosixFilePermissions(
+        Files.createDirectories(getLogFile().getParent()),
+        PosixFilePermissions.fromString("rwx------"));
     Files.createDirectories(getPidFile().getParent());
     try (FileChannel ignored =
         LocalCluster.lockFile(getPidFile().resolveSibling(config.id() + ".lock"))) {

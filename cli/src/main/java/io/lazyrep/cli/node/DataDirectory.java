@@ -13,6 +13,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -40,7 +41,10 @@ public final class DataDirectory implements AutoCloseable {
     this.lockChannel = lockChannel;
   }
 
-  /** Creates the directory if needed, locks it and checks or records its identity. */
+  /**
+   * Creates the directory if needed, locks it, checks or records its identity, and closes it to
+   * other accounts.
+   */
   public static DataDirectory open(ClusterConfig cluster, NodeConfig node) throws IOException {
     Path path = Files.createDirectories(node.dataDirectory());
     FileChannel channel =
@@ -51,6 +55,7 @@ public final class DataDirectory implements AutoCloseable {
         throw new CommandException("data directory " + path + " is locked by another process");
       }
       checkIdentity(path, cluster.clusterId(), node.id());
+      restrictAccess(path);
       return new DataDirectory(channel);
     } catch (IOException | RuntimeException exception) {
       channel.close();
@@ -87,6 +92,17 @@ public final class DataDirectory implements AutoCloseable {
   @Override
   public void close() throws IOException {
     lockChannel.close();
+  }
+
+  /** The files have all rows and password verifiers, and the modes of the process's umask. */
+  private static void restrictAccess(Path path) {
+    try {
+      Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
+    } catch (IOException exception) {
+      throw new CommandException(
+          "cannot set mode 0700 on data directory %s, which the node's user must own: %s"
+              .formatted(path, exception.getMessage()));
+    }
   }
 
   private static boolean tryLock(FileChannel channel) {

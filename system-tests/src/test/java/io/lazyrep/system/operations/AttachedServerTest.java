@@ -122,13 +122,16 @@ class AttachedServerTest {
     Path engine = node.resolve("engine");
     Files.setPosixFilePermissions(
         cluster.getDirectory(), PosixFilePermissions.fromString("rwx--x--x"));
-    controlServer(
+    ProgramResult start =
+        controlServer(
             cluster,
             "start",
             "--log=" + engine.resolve("server.log"),
             "--options=-c config_file=%s -c unix_socket_directories=%s %s"
-                .formatted(node.resolve("postgresql.conf.sample"), engine, options))
-        .requireSuccess();
+                .formatted(node.resolve("postgresql.conf.sample"), engine, options));
+    assertThat(start.exitCode())
+        .as("exit code of pg_ctl; server log: %s", Files.readString(engine.resolve("server.log")))
+        .isZero();
   }
 
   private static void reloadServer(TestCluster cluster, String settings) throws IOException {
@@ -142,6 +145,8 @@ class AttachedServerTest {
     Path data = cluster.getDataDirectory(REPLICA_ID).resolve("engine/data");
     List<String> command = new ArrayList<>();
     if (new UnixSystem().getUid() == 0) {
+      // The node runs as root here, and not as the server's user.
+      Files.setOwner(cluster.getDataDirectory(REPLICA_ID), Files.getOwner(data));
       command.addAll(List.of("runuser", "-u", Files.getOwner(data).getName(), "--"));
     }
     command.addAll(
