@@ -244,6 +244,10 @@ BEGIN
             PERFORM set_config('lazyrep_internal.transaction_tables', concat_ws(' ',
                 current_setting('lazyrep_internal.transaction_tables', true), objid), true)
             FROM pg_event_trigger_ddl_commands() WHERE command_tag = TG_TAG;
+        ELSIF TG_TAG ~ '^CREATE TABLE' AND source ~* '\mon\s+commit\s+delete\s+rows\M' THEN
+            -- For check_local_commit. No catalog records that clause, and the server drops a label with its table.
+            INSERT INTO pg_seclabel SELECT objid, classid, 0, 'lazyrep', 'on commit delete rows'
+            FROM pg_event_trigger_ddl_commands() WHERE command_tag = TG_TAG;
         END IF;
         INSERT INTO lazyrep_internal.events (kind, first_value)
         VALUES (']', lazyrep_internal.encode_fields('skip', ''));

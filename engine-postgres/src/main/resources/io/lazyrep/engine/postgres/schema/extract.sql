@@ -188,10 +188,25 @@ BEGIN
     END IF;
 END $$;
 
--- The local commit of a certified transaction stores its position, which needs write access.
+-- The local commit of a certified transaction must not fail. It stores its position, which needs write access,
+-- and empties the tables with ON COMMIT DELETE ROWS, which no other table may reference.
 CREATE OR REPLACE FUNCTION lazyrep_internal.check_local_commit()
-RETURNS void LANGUAGE plpgsql AS $$
+RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    emptied_ids oid[] := ARRAY(
+        SELECT objoid FROM pg_seclabel JOIN pg_class c ON c.oid = objoid
+        WHERE provider = 'lazyrep' AND classoid = 'pg_class'::regclass AND relnamespace = pg_my_temp_schema());
+    foreign_key record;
 BEGIN
+    FOR foreign_key IN
+        SELECT conrelid, confrelid FROM pg_constraint
+        WHERE emptied_ids <> '{}' AND contype = 'f' AND confrelid = ANY (emptied_ids) AND conrelid <> ALL (emptied_ids)
+    LOOP
+        RAISE feature_not_supported USING MESSAGE = 'a temporary foreign key conflicts with ON COMMIT DELETE ROWS',
+            DETAIL = format('The commit would empty %s, but not %s.',
+                foreign_key.confrelid::regclass, foreign_key.conrelid::regclass),
+            HINT = 'Give both tables the same ON COMMIT clause.';
+    END LOOP;
     IF pg_catalog.current_setting('transaction_read_only')::boolean THEN
         RAISE feature_not_supported USING
             MESSAGE = 'a transaction cannot become read-only after it has changed both permanent and temporary data',
