@@ -1,11 +1,9 @@
 """An extension's update script that adds an enum value before another makes the value compare as the last one.
 
 Trigger: ALTER EXTENSION ... UPDATE runs a script with only ALTER TYPE ... ADD VALUE ... BEFORE.
-
-Effect: comparisons and ORDER BY treat the new value as larger than the value that it precedes.
-
-Cause: choose_object_ids (schema/ids/capture.sql) reserves an odd id only if the command tag is ALTER TYPE. PostgreSQL
-compares two even enum ids by id, without their sort order.
+Expected: comparisons follow the declared order.
+Former cause: choose_object_ids reserved an odd id only for the command tag ALTER TYPE. PostgreSQL compares two even ids of enum
+  values directly.
 """
 
 import os
@@ -16,7 +14,6 @@ import tempfile
 import pytest
 
 from support.cluster import Cluster
-from support.known_issues import known_issue
 
 SCRIPTS = {"tiers.control": "default_version = '1'\ntrusted = true\nrelocatable = true\n",
            "tiers--1.sql": "CREATE TYPE tier AS ENUM ('silver', 'gold');",
@@ -38,11 +35,9 @@ def cluster():
             yield started_cluster
 
 
-@known_issue(r"assert \[\[\(False,\)\], \[\(False,\)\]\] == ")
 def test_added_value_sorts_first(cluster):
     cluster.retry_transaction("CREATE EXTENSION tiers")
     cluster.retry_transaction("ALTER EXTENSION tiers UPDATE TO '2'")
-    print(cluster.execute("SELECT oid, enumsortorder, enumlabel FROM pg_enum"))
     assert [cluster.execute(IS_LOWER.format(type_name="tier"), replica=replica) for replica in (1, 2)] == [[(True,)]] * 2
 
 

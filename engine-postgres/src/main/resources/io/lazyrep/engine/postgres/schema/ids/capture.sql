@@ -24,10 +24,27 @@ BEGIN
     RETURN first_id;
 END $$;
 
--- Reserves an id for each of objects, in their order. The server compares even ids of enum values directly, so
--- only the values of a new type get those.
-CREATE OR REPLACE FUNCTION lazyrep_internal.reserve_ids_for(
-    objects lazyrep_internal.numbered_objects[], adds_enum_value boolean)
+-- The server compares even ids of enum values directly. So only a value of a new type gets one, and only if the
+-- server has given it one: an extension's script can create a type, and then add a value before another.
+CREATE OR REPLACE FUNCTION lazyrep_internal.needs_odd_id(value_id oid, objects lazyrep_internal.numbered_objects[])
+RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN value_id::bigint % 2 = 1 OR NOT EXISTS (
+        SELECT FROM pg_enum JOIN unnest(objects) ON catalog_id = 'pg_type'::regclass AND object_id = enumtypid
+        WHERE oid = value_id);
+END $$;
+
+DO $$
+DECLARE
+    obsolete regprocedure := to_regprocedure('lazyrep_internal.reserve_ids_for(lazyrep_internal.numbered_objects[], boolean)');
+BEGIN
+    IF obsolete IS NOT NULL THEN
+        EXECUTE format('ALTER EXTENSION plpgsql DROP FUNCTION %1$s; DROP FUNCTION %1$s', obsolete);
+    END IF;
+END $$;
+
+-- Reserves an id for each of objects, in their order.
+CREATE OR REPLACE FUNCTION lazyrep_internal.reserve_ids_for(objects lazyrep_internal.numbered_objects[])
 RETURNS bigint[] LANGUAGE plpgsql AS $$
 DECLARE
     object lazyrep_internal.numbered_objects;
@@ -39,8 +56,8 @@ BEGIN
             (SELECT count(*) + count(*) FILTER (WHERE catalog_id = 'pg_enum'::regclass) FROM unnest(objects)));
         new_ids := '{}';
         FOREACH object IN ARRAY objects LOOP
-            IF object.catalog_id = 'pg_enum'::regclass AND (next_id % 2 = 1) <> adds_enum_value THEN
-                next_id := next_id + 1;
+            IF object.catalog_id = 'pg_enum'::regclass THEN
+                next_id := next_id + ((next_id % 2 = 1) <> lazyrep_internal.needs_odd_id(object.object_id, objects))::integer;
             END IF;
             EXIT WHEN lazyrep_internal.has_object(object.catalog_id, next_id);
             new_ids := new_ids || next_id;
@@ -76,7 +93,7 @@ BEGIN
     IF cardinality(objects) = 0 OR current_setting('lazyrep_internal.is_planning_index', true) = 'on' THEN
         RETURN;
     END IF;
-    new_ids := lazyrep_internal.reserve_ids_for(objects, command_tag = 'ALTER TYPE');
+    new_ids := lazyrep_internal.reserve_ids_for(objects);
     SELECT jsonb_object_agg(object_key, new_ids[ordinal]),
         lazyrep_internal.build_id_maps(array_agg(catalog_id), array_agg(object_id), array_agg(new_ids[ordinal]))
     INTO ids_by_key, id_maps FROM lazyrep_internal.list_object_keys(objects);
