@@ -1,7 +1,6 @@
 package io.lazyrep.system.simulation;
 
 import static io.lazyrep.system.simulation.ScriptedCluster.HOME_ID;
-import static io.lazyrep.system.simulation.ScriptedCluster.SETTLING_TIME;
 import static io.lazyrep.system.simulation.ScriptedCluster.Session.FIRST;
 import static io.lazyrep.system.simulation.ScriptedCluster.Session.FIXED_AT_HOME;
 import static io.lazyrep.system.simulation.ScriptedCluster.Session.FIXED_AWAY;
@@ -93,14 +92,17 @@ class LeaseEpochTest {
   /** A statement whose analysis is cached runs during its barrier. */
   @Test
   void drainWaitsForASpeculatedWrite() {
-    cluster.run(FIXED_AWAY, "BEGIN", ListStatement.formatAppend("a 1", "x"), "COMMIT");
-    network.runFor(SETTLING_TIME);
+    // A transaction is predicted to need the home while a table is leased, or its shape is new.
+    network.runFor(Duration.ofSeconds(6));
+    for (int count = 0; count < 30; count++) {
+      cluster.run(FIXED_AWAY, "BEGIN", ListStatement.formatAppend("a 1", "x"), "ROLLBACK");
+    }
     cluster.run(FIXED_AWAY, "BEGIN", ListStatement.formatAppend("a 1", "y"));
     CompletableFuture<Result> lock = cluster.start(FIRST, LockingStatement.formatLock("a 1"));
 
     assertThat(lock).isNotDone();
     cluster.run(FIXED_AWAY, "COMMIT");
-    assertThat(cluster.await(lock)).isEqualTo(new Result("x,y,", ""));
+    assertThat(cluster.await(lock)).isEqualTo(new Result("y,", ""));
   }
 
   private void cutLinks(String dispatcherId, String... replicaIds) {
