@@ -56,6 +56,7 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
   private static final int MAX_OPTIONAL_SAVEPOINTS = 16;
 
   private static final int MAX_STALE_STATEMENTS = 3;
+  private static final String ACTIVE_SQL_TRANSACTION = "25001";
 
   /** A statement that ignores its cancellation for this long loses its transaction. */
   private static final Duration UNDO_TIMEOUT = Duration.ofSeconds(1);
@@ -87,6 +88,9 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
 
   /** No rollback restores the {@code currval} of such a sequence. */
   private boolean mayHaveTemporarySequence;
+
+  /** Whether the next run repeats one that has failed in its {@link RunSavepoint}. */
+  private boolean omitsNextSavepoint;
 
   private int savepointCount;
   private int staleStatementCount;
@@ -174,6 +178,10 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
   /** The dispatcher can repeat a first run as a new attempt. */
   @Override
   public boolean needsSavepoint() {
+    if (omitsNextSavepoint) {
+      omitsNextSavepoint = false;
+      return false;
+    }
     if (tracker == null
         || !transaction.getReporter().hasCompletedRun()
         || getConnection().getTransactionStatus() != 'T'
@@ -327,12 +335,18 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
     if (savepoint == null || !savepoint.isDefined()) {
       return false;
     }
-    transaction.continueAfter(
-        transaction.getExecutor().getError() == null
-            ? savepoint.release()
-            : savepoint.propagateError(),
-        ended -> recheck.run());
+    transaction.continueAfter(endSavepoint(savepoint), ended -> recheck.run());
     return true;
+  }
+
+  private CompletableFuture<Void> endSavepoint(RunSavepoint savepoint) {
+    if (transaction.getExecutor().getError() != null) {
+      return savepoint.propagateError();
+    }
+    return transaction.getWriter().getEffects().hasSessionEffects()
+            && !transaction.getRun().finishes()
+        ? savepoint.releaseKeepingReadOnly()
+        : savepoint.release();
   }
 
   /**
@@ -366,7 +380,9 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
         runTables.isAll()
             && transaction.getExecutor().getError() == null
             && getConnection().getTransactionStatus() == 'T';
-    if ((mayUseClosedTable && (!hasLockList || footprint.mayRunReleaseLocks()))
+    omitsNextSavepoint = canUndoRun() && mayHaveFailedInSubtransaction();
+    if (omitsNextSavepoint
+        || (mayUseClosedTable && (!hasLockList || footprint.mayRunReleaseLocks()))
         || ((canUndoRun() || transaction.canRepeatRun()) && hasOutdatedStatement())) {
       undoRun();
       return true;
@@ -378,6 +394,12 @@ final class LeasedLocks implements LockProtocol, PendingCommit.Owner {
     }
     transaction.continueAfter(readLocks(footprint), locks -> verifyLocks(locks, recheck));
     return true;
+  }
+
+  /** PostgreSQL refuses some calls in a subtransaction, such as {@code pg_export_snapshot}. */
+  private boolean mayHaveFailedInSubtransaction() {
+    PostgresException error = transaction.getExecutor().getError();
+    return error != null && error.getSqlState().equals(ACTIVE_SQL_TRANSACTION);
   }
 
   /** Whether a schema change during the run would otherwise abort the whole transaction. */

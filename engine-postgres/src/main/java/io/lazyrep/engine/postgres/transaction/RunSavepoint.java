@@ -5,6 +5,7 @@ import io.lazyrep.core.execution.Operation;
 import io.lazyrep.core.execution.Statement;
 import io.lazyrep.engine.postgres.analysis.ProfileCache;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
+import io.lazyrep.engine.postgres.connection.QueryResult;
 import io.lazyrep.engine.postgres.connection.ReplyHandler;
 import io.lazyrep.sql.StatementKind;
 import java.util.EnumSet;
@@ -74,6 +75,21 @@ final class RunSavepoint {
     isDefined = false;
     connection.enqueue("RELEASE " + NAME);
     return connection.sync();
+  }
+
+  /** As {@link #release}, which would also restore the access mode, after a run with user code. */
+  CompletableFuture<Void> releaseKeepingReadOnly() {
+    CompletableFuture<QueryResult> mode = connection.enqueue("SHOW transaction_read_only");
+    return release()
+        .thenCompose(released -> mode)
+        .thenCompose(
+            result -> {
+              if (!result.getOnlyRow().getString(0).equals("on")) {
+                return CompletableFuture.completedFuture(null);
+              }
+              connection.enqueue("SET TRANSACTION READ ONLY");
+              return connection.sync();
+            });
   }
 
   /** Undoes the run. */
