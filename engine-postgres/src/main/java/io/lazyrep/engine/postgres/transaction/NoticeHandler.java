@@ -31,6 +31,7 @@ final class NoticeHandler implements TransactionCalls.Listener {
   private final SessionVariables variables;
   private @Nullable TransactionCalls calls;
   private boolean isFirstRun = true;
+  private boolean hasUnplannedLockInRun;
   private boolean isClosed;
 
   NoticeHandler(
@@ -92,7 +93,13 @@ final class NoticeHandler implements TransactionCalls.Listener {
     }
   }
 
+  /** Whether dynamic SQL of the current run has had a lock that no analysis has shown. */
+  boolean hasUnplannedLockInRun() {
+    return hasUnplannedLockInRun;
+  }
+
   private void onUnplannedLock() {
+    hasUnplannedLockInRun = true;
     if (!isClosed && !transaction.getProtocol().leasesAllTables()) {
       transaction.refuseLease();
     }
@@ -165,6 +172,7 @@ final class NoticeHandler implements TransactionCalls.Listener {
   /** Stores the session variables that the calls of a run with {@code operationCount} have set. */
   void endRun(int operationCount) {
     isFirstRun = false;
+    hasUnplannedLockInRun = false;
     if (calls != null) {
       Map<String, String> newVariables = calls.takeNewVariables();
       variables.update(operationCount, all -> all.putAll(newVariables));

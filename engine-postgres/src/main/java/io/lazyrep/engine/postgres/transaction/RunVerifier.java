@@ -177,7 +177,10 @@ final class RunVerifier {
   /** Returns the keys that {@link LockConflicts} must check, or null if the run cannot lose. */
   private @Nullable CompletableFuture<Optional<Writeset>> findContendedLocks() {
     long snapshotVersion = executor.getSnapshotVersion();
-    boolean hasLockingClause = writer.getTracker().hasLockingClauseInRun();
+    // No replay can hide the conflict once the client knows of the lock.
+    boolean hasLockingClause =
+        writer.getTracker().hasLockingClauseInRun()
+            || executor.getNotices().hasUnplannedLockInRun();
     TransactionCapture capture = writer.getEffects().getCapture();
     if (capture == null
         || !transaction.isAtHome()

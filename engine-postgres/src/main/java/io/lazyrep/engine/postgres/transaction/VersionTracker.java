@@ -69,7 +69,10 @@ final class VersionTracker implements StatementTracker {
     if (reach == null && (facts.mayWriteRows() || facts.mayLockRows())) {
       addTargetTables(facts);
     }
-    hasLockingClauseInRun |= reach == null ? facts.analysis().locksRows() : reach.takesLocks();
+    hasLockingClauseInRun |=
+        reach == null
+            ? facts.analysis().locksRows()
+            : reach.takesLocks() || reach.mayFireLockingCode(start.isReadOnly());
     leadingLocks.beforeStatement(profile.kind());
     addLockClauses(profile, facts, reach);
     boolean mayLockRows =
