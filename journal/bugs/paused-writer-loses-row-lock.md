@@ -1,0 +1,18 @@
+# A writer that had paused lost its row lock without an error
+
+Found by the lease simulation's new check that no two holders of a row overlap. It was not repeated on real processes.
+
+**Symptom.** A plain writer at snapshot isolation paused away from the home. `FOR UPDATE` got its row meanwhile, and both committed. That happened
+in 3 of 60 seeds, and in 1 of 100 after the first fix.
+
+| cause | fix |
+|---|---|
+| Its next statement needed the home. That move rolled the old attempt back before the replay had the locks, and the replay waited for the same grant as the locker. | After a pause of 150 ms, it first moves as an idle writer does, and keeps its locks throughout. If that fails, it gets `40001`. |
+| Its first statement ran during its barrier, before its batch was planned. That happens without a working home, and with a fixed replica. It was then no registered holder, so no drain waited for it and no grant aborted it. | The end of each batch registers a holder. |
+| A grant overtakes its commit, which is then replayed at home. This one was only reasoned. | No replay follows if it has paused and has written that table. |
+
+My first fix fell back to the old move after 1 s, and failed in 2 of 70 seeds. I blamed the third cause for the last seed, wrongly; a trace showed the second.
+
+**Cost.** Such a move takes a few more round trips.
+
+**Tests.** `LeaseSimulationTest.noTwoHoldersOfALockOverlap`, `LeaseEpochTest.drainWaitsForASpeculatedWrite`.
