@@ -20,6 +20,7 @@ final class StepRunner {
   private RowPlanner basePlanner;
   private final boolean isTrial;
   private final ApplyMode mode;
+  private final TableCopyCheck copyCheck;
   private RowPlanner planner;
   private boolean isPlannerStale;
   private boolean isConfined;
@@ -39,6 +40,7 @@ final class StepRunner {
     this.isTrial = isTrial;
     this.mode = mode;
     planner = basePlanner;
+    copyCheck = new TableCopyCheck(connection);
   }
 
   ApplyMode getMode() {
@@ -76,6 +78,9 @@ final class StepRunner {
                         "SELECT lazyrep_internal.advance_oid_counter($1::int8)",
                         alignment.nextOid()));
       } else if (step instanceof Step.AgentStatement statement) {
+        if (isTrial) {
+          previous = previous.thenCompose(done -> copyCheck.beforeStatement(statement.sql()));
+        }
         previous =
             previous.thenCompose(
                 done -> {

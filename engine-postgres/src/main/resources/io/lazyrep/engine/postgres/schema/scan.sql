@@ -159,6 +159,25 @@ LANGUAGE sql AS $$
         lazyrep_internal.get_image_expression(table_id), table_id::regclass))
 $$;
 
+CREATE OR REPLACE FUNCTION lazyrep_internal.count_table_rows(table_id regclass, OUT table_oid oid, OUT row_count bigint)
+LANGUAGE sql AS $$
+    SELECT table_id::oid, encode(value, 'escape')::bigint FROM lazyrep_internal.scan_table(table_id, format(
+        'SELECT NULL::pg_catalog.tid, NULL::pg_catalog.xid, pg_catalog.textsend(pg_catalog.count(*)::pg_catalog.text) FROM ONLY %s',
+        table_id))
+$$;
+
+-- Follows the rows that replace those of a table, in the trial of a schema change. See TableCopyCheck.java.
+CREATE OR REPLACE FUNCTION lazyrep_internal.check_table_copy(table_id oid, replaced_count bigint) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    copied_count bigint := (SELECT row_count FROM lazyrep_internal.count_table_rows(table_id));
+BEGIN
+    IF copied_count <> replaced_count THEN
+        RAISE serialization_failure USING MESSAGE = format(
+            'the copy of table %s has %s rows, but replaces %s', table_id::regclass, copied_count, replaced_count);
+    END IF;
+END $$;
+
 -- Whether the condition holds for a row of the table, which has the alias "t".
 CREATE OR REPLACE FUNCTION lazyrep_internal.has_matching_row(table_id oid, condition text) RETURNS boolean
 LANGUAGE sql AS $$

@@ -2,14 +2,20 @@ package io.lazyrep.engine.postgres.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which commits between a migration's snapshot and its table lock conflict with it. */
 class TableLockVersionTest extends SharedReplica {
+  private static final String ADD_CHECKED_COLUMN =
+      "ALTER TABLE prices ADD added timestamptz DEFAULT now() CHECK (added > '2000-01-01')";
+
   @BeforeEach
   void createTables() {
     session.query(
@@ -58,6 +64,31 @@ class TableLockVersionTest extends SharedReplica {
       })
   void noCommitConflictsWithAColumnThatChecksNoRow(String migration) {
     assertThat(getStableSinceVersion(migrateAfterAnInsert(migration))).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void aCopiedTableMustBeUnchangedSinceTheSnapshot() {
+    otherSession.query("INSERT INTO prices VALUES (1, 1)");
+    TestSession.Transaction transaction = session.begin();
+    transaction.query("SELECT 1");
+    otherSession.query("UPDATE prices SET euros = 2");
+    transaction.query(ADD_CHECKED_COLUMN);
+    Writeset writeset = transaction.finishWithoutCommit();
+
+    assertThat(getStableSinceVersion(writeset)).isEqualTo(writeset.snapshotVersion());
+  }
+
+  @Test
+  void theTrialRefusesACopyThatLacksARow() {
+    TestSession.Transaction transaction = session.begin();
+    transaction.query("SELECT 1");
+    otherSession.query("INSERT INTO prices VALUES (1, 1)");
+    transaction.query(ADD_CHECKED_COLUMN);
+
+    Outcome outcome = transaction.send(List.of(), true).takeResult().getOutcome();
+
+    assertThat(outcome.toString())
+        .contains("40001", "the copy of table public.prices has 0 rows, but replaces 1");
   }
 
   private Writeset migrateAfterAnInsert(String migration) {
