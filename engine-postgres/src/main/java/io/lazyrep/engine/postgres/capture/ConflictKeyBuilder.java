@@ -69,8 +69,8 @@ final class ConflictKeyBuilder {
     /** The row keys of explicit locks, without those of the rows that are written afterwards. */
     final LongOpenHashSet unwrittenRowKeys = new LongOpenHashSet(0);
 
-    /** Whether a locking clause can have locked one of its rows, written afterwards or not. */
-    boolean hasLockClause;
+    /** Whether a row that it has written conflicts with the locks that a marker stands for. */
+    boolean needsMarker;
 
     /** Whether its keys are certified although its mode is exclusive. */
     boolean keepsKeys;
@@ -393,7 +393,7 @@ final class ConflictKeyBuilder {
           if (!access.unwrittenRowKeys.isEmpty()) {
             access.sharedKeys.add(LockMarker.getUnwrittenRowKey(rootName));
           }
-          if (access.hasLockClause || !access.unwrittenRowKeys.isEmpty()) {
+          if (access.needsMarker || !access.unwrittenRowKeys.isEmpty()) {
             access.sharedKeys.add(LockMarker.getKey(rootName));
           }
           tables.add(
@@ -428,7 +428,7 @@ final class ConflictKeyBuilder {
         event.kind() == CaptureEvent.FOR_KEY_SHARE
             ? explicitLocks.keyShareTables()
             : explicitLocks.lockClauseTables();
-    access.hasLockClause |= event.first() != null && clauseTables.contains(table.rootName());
+    access.needsMarker |= event.first() != null && clauseTables.contains(table.rootName());
     if (event.kind() == CaptureEvent.FOR_UPDATE) {
       addReferenceableKeys(table, oldRecord, access.exclusiveKeys);
     } else if (event.kind() == CaptureEvent.FOR_KEY_SHARE
@@ -464,6 +464,8 @@ final class ConflictKeyBuilder {
                 .equals(StepBuilder.selectFixedFields(table, newImage)))) {
       return;
     }
+    // At READ COMMITTED, only the marker stands for the check of a foreign key across types.
+    access.needsMarker |= oldImage != null && catalog.hasCrossTypeReferences(table.rootName());
     for (KeyDefinition key : table.keys().constraintKeys()) {
       OptionalLong removed = hashKey(key, oldRecord);
       OptionalLong added = hashKey(key, newRecord);

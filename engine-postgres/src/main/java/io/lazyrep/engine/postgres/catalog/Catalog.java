@@ -105,6 +105,11 @@ public final class Catalog {
     return rows != null && rows.relation().isUserView();
   }
 
+  /** Whether {@code rootName} is that of a client's view. */
+  public boolean isViewName(String rootName) {
+    return getLinks().isView(rootName);
+  }
+
   /** Lists the root names that the view {@code oid} reaches, also through other views. */
   public Set<String> listViewSources(long oid) {
     Set<String> names = new HashSet<>();
@@ -358,6 +363,11 @@ public final class Catalog {
   /** Lists the trees that the foreign keys of {@code rootName} check, in either direction. */
   public Set<String> listLinkedTables(String rootName) {
     return getLinks().listLinkedTables(rootName);
+  }
+
+  /** Whether a foreign key references the tree {@code rootName} without a conflict key. */
+  public boolean hasCrossTypeReferences(String rootName) {
+    return getLinks().hasCrossTypeReferences(rootName);
   }
 
   /** Lists the trees that the referential actions of a write of {@code rootName} can change. */

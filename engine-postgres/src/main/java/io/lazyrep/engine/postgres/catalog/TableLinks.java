@@ -25,12 +25,20 @@ final class TableLinks {
   /** The trees that a write can change through a referential action. */
   private final Map<String, Set<String>> cascadeRoots = new HashMap<>();
 
+  /** The trees that a foreign key references across types, and so without a conflict key. */
+  private final Set<String> crossTypeParentRoots = new HashSet<>();
+
+  private final Set<String> viewNames = new HashSet<>();
+
   TableLinks(Catalog catalog) {
     KeyTypes keyTypes = new KeyTypes(catalog.types);
     List<ForeignKey> foreignKeys = new ArrayList<>();
     Set<Long> crossTypeParentOids = new HashSet<>();
     for (CatalogRows rows : catalog.relations.values()) {
       Relation table = rows.relation();
+      if (table.isUserView()) {
+        viewNames.add(getRootName(catalog, table.oid()));
+      }
       if (table.isUserTable()
           && (table.hasUserTriggers() || table.hasUserExpressions() || table.hasTextImages())) {
         opaqueRoots.add(getRootName(catalog, table.oid()));
@@ -58,8 +66,17 @@ final class TableLinks {
       // children need it too: a row that one of their checks has locked gets no second lock record.
       if (crossTypeParentOids.contains(key.parentOid())) {
         opaqueRoots.add(childName);
+        crossTypeParentRoots.add(parentName);
       }
     }
+  }
+
+  boolean isView(String rootName) {
+    return viewNames.contains(rootName);
+  }
+
+  boolean hasCrossTypeReferences(String rootName) {
+    return crossTypeParentRoots.contains(rootName);
   }
 
   Set<String> listLinkedTables(String rootName) {

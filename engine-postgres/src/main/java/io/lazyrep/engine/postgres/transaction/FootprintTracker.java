@@ -51,6 +51,9 @@ final class FootprintTracker implements StatementTracker {
   /** The tables in which it can have locked a row that it has not written. */
   private final Set<String> lockClauseTables = new HashSet<>(0);
 
+  /** The views through which its analyzed statements can have written or locked rows. */
+  private final Set<String> usedViews = new HashSet<>(0);
+
   /** The portals that can still lock rows. */
   private final Set<String> openPortals = new HashSet<>(0);
 
@@ -148,6 +151,9 @@ final class FootprintTracker implements StatementTracker {
     useVersions.addTables(tables, version);
     if (tables != null) {
       knownTables.addAll(tables);
+      facts.queriedTables().stream()
+          .filter(services.getDatabase().getCatalog()::isViewName)
+          .forEach(usedViews::add);
       lockClauseTables.addAll(facts.mayLockRows() ? facts.queriedTables() : List.of());
       return;
     }
@@ -277,6 +283,8 @@ final class FootprintTracker implements StatementTracker {
         accesses.add(LeasedWritesets.createUnlockedCheck(access.table(), version));
       }
     }
+    // No row names a view, but a later change of the view can conflict with its users.
+    usedViews.forEach(view -> accesses.add(LeasedWritesets.createReference(view, 0)));
     Writeset checked =
         LeasedWritesets.addDefinitionChecks(
             writeset.withTables(accesses),
