@@ -1,8 +1,9 @@
 """After a SET or a NOTIFY, a transaction that waits in LOCK TABLE must not count old rows and commit.
 
-Trigger: at snapshot isolation, two sellers run BEGIN; SET lock_timeout = '5s'; LOCK TABLE tickets IN EXCLUSIVE MODE; count; INSERT.
-Former cause: the agent's own query for these statements took the snapshot. The lock still counted as preceding it, which exempted
-the table from certification.
+Trigger: at snapshot isolation, two sellers run BEGIN; SET lock_timeout = '5s'; LOCK TABLE tickets IN EXCLUSIVE MODE; count;
+INSERT.
+Former cause: the agent's own query for these statements took the snapshot. The lock still counted as preceding it, which
+exempted the table from certification.
 """
 
 import contextlib
@@ -32,7 +33,8 @@ def servers():
 def sell_last_ticket(server, prefix):
     """Returns the buyers of the one ticket."""
     server.execute("DELETE FROM tickets")
-    with contextlib.closing(server.connect()) as first, contextlib.closing(server.connect()) as second, ThreadPoolExecutor() as executor:
+    with contextlib.closing(server.connect()) as first, contextlib.closing(server.connect()) as second, \
+            ThreadPoolExecutor() as executor:
         execute_all(first, BEGIN, *prefix, LOCK_TABLE, SELL_TICKET % "A")
         sale = executor.submit(try_execute_all, second, BEGIN, *prefix, LOCK_TABLE, SELL_TICKET % "B", "COMMIT")
         wait([sale], 0.5)

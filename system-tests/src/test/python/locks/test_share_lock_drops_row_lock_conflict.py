@@ -1,7 +1,7 @@
 """A leading LOCK TABLE that admits row locks must not remove the conflict of FOR UPDATE.
 
-Trigger: at snapshot isolation, a sale locks `shows` in SHARE or SHARE ROW EXCLUSIVE mode, or locks another partition. It then locks its
-show FOR UPDATE, counts the tickets and inserts one. Another sale holds that row lock meanwhile.
+Trigger: at snapshot isolation, a sale locks `shows` in SHARE or SHARE ROW EXCLUSIVE mode, or locks another partition. It then
+locks its show FOR UPDATE, counts the tickets and inserts one. Another sale holds that row lock meanwhile.
 Former cause: the table lock replaced the row keys of the whole tree, and was exempt from certification whatever its mode was.
 """
 

@@ -1,7 +1,8 @@
 """At READ COMMITTED, the lock of a row that a write has skipped must conflict with a later holder at snapshot isolation.
 
-Trigger: a seller at READ COMMITTED locks the show with an upsert that has WHERE false on a table with a trigger, or with an UPDATE that
-a trigger skips. It counts and inserts the last ticket. A seller with an older snapshot then locks the row, counts and inserts.
+Trigger: a seller at READ COMMITTED locks the show with an upsert that has WHERE false on a table with a trigger, or with an
+UPDATE that a trigger skips. It counts and inserts the last ticket. A seller with an older snapshot then locks the row, counts
+and inserts.
 Former cause: a statement with user code recorded lock markers only for the tables that it held in ROW SHARE mode.
 """
 

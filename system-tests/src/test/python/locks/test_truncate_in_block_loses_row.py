@@ -1,7 +1,7 @@
 """After a leading LOCK TABLE of another table, a copy and a TRUNCATE in a routine must not destroy an acknowledged row.
 
-Trigger: at snapshot isolation, a job locks `archive`, copies `tickets` into it, and truncates `tickets` in a DO block or a function.
-A sale commits between the job's snapshot and its TRUNCATE.
+Trigger: at snapshot isolation, a job locks `archive`, copies `tickets` into it, and truncates `tickets` in a DO block or a
+function. A sale commits between the job's snapshot and its TRUNCATE.
 Former cause: one leading lock exempted every table that the transaction took exclusively from certification.
 """
 
@@ -43,4 +43,5 @@ def test_sold_ticket_survives(cluster, job_name):
 
 
 def test_control_without_leading_lock(cluster):
-    assert [archive_beside_sale(cluster, statements[1:], truncation) for statements, truncation in JOBS.values()] == [[("A",), ("B",)]] * 2
+    for statements, truncation in JOBS.values():
+        assert archive_beside_sale(cluster, statements[1:], truncation) == [("A",), ("B",)]

@@ -1,8 +1,9 @@
 """ADD COLUMN with a default and a CHECK must keep the commits that its table has got since the migration's snapshot.
 
-Trigger: at snapshot isolation, the statement waits for an open writer of the table, or follows a query and another client's commit.
-Former cause: replicas replace all rows of such a table with those of a scan. That scan used the snapshot and left no lock, so the
-table was not certified as queried.
+Trigger: at snapshot isolation, the statement waits for an open writer of the table, or follows a query and another client's
+commit.
+Former cause: replicas replace all rows of such a table with those of a scan. That scan used the snapshot and left no lock, so
+the table was not certified as queried.
 """
 
 import concurrent.futures
@@ -22,7 +23,7 @@ EXPECTED_ROWS = [(1, "A"), (3, "B")]
 UNCHECKED_COLUMN = "ALTER TABLE seats ADD COLUMN created_at timestamptz NOT NULL DEFAULT now()"
 MIGRATIONS = {
     "stable_default": UNCHECKED_COLUMN + " CHECK (created_at > '2000-01-01')",
-    "constant_default": "ALTER TABLE seats ADD COLUMN fee int NOT NULL DEFAULT 0 CHECK (fee >= 0), ALTER COLUMN price SET DEFAULT 0",
+    "constant_default": "ALTER TABLE seats ADD fee int NOT NULL DEFAULT 0 CHECK (fee >= 0), ALTER price SET DEFAULT 0",
 }
 MIGRATION_START_SECONDS = 0.5
 

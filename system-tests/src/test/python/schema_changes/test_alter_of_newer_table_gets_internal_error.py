@@ -1,7 +1,7 @@
 """ALTER TABLE of a table that is newer than the transaction's snapshot must commit or get 40001.
 
-Trigger: after a migration's snapshot, another transaction creates a table or attaches a partition. The migration alters that table
-or the partition's parent.
+Trigger: after a migration's snapshot, another transaction creates a table or attaches a partition. The migration alters that
+table or the partition's parent.
 Former cause: the capture read the catalogs with the snapshot, which lacks the table's triggers and the new partition. That gave
 42710 or 21000, which no client retries.
 """

@@ -1,7 +1,7 @@
 """A migration that alters a table with a reg* column and drops an object must not miss a new reference to that object.
 
-Trigger: after the migration's snapshot, another transaction stores a reference to a dictionary of an extension. The migration adds a
-column to that table and drops the extension. The row would then show an id, which differs by replica.
+Trigger: after the migration's snapshot, another transaction stores a reference to a dictionary of an extension. The migration
+adds a column to that table and drops the extension. The row would then show an id, which differs by replica.
 Former cause: the scan for references used the snapshot and left no lock of a query, so the exemption of ALTER TABLE covered it.
 """
 

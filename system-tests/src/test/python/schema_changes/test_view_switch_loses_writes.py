@@ -1,7 +1,8 @@
 """A write through a view must not land in the view's old table after a migration has replaced the view and copied that table.
 
-Trigger: BEGIN; CREATE OR REPLACE VIEW seats AS SELECT * FROM seats_v2; INSERT INTO seats_v2 SELECT * FROM seats_v1; COMMIT, at either
-isolation level. Another session inserts into the view meanwhile. One server makes it wait, and stores the row in seats_v2.
+Trigger: BEGIN; CREATE OR REPLACE VIEW seats AS SELECT * FROM seats_v2; INSERT INTO seats_v2 SELECT * FROM seats_v1; COMMIT, at
+either isolation level. Another session inserts into the view meanwhile. One server makes it wait, and stores the row in
+seats_v2.
 Former cause: the lock of a view had no name, so it was not leased, closed or certified.
 """
 
@@ -63,5 +64,6 @@ def test_view_has_acknowledged_row(running_cluster, switch, level):
 
 def test_control_with_table_instead_of_view(running_cluster):
     setup = "ALTER TABLE sale.seats_v1 RENAME TO seats"
-    results = [run_migration_beside_writer(running_cluster.connect, "read committed", setup, TABLE_SWITCH) for _ in range(ROUND_COUNT)]
+    results = [run_migration_beside_writer(running_cluster.connect, "read committed", setup, TABLE_SWITCH)
+               for _ in range(ROUND_COUNT)]
     assert results == [[1, 2]] * ROUND_COUNT, f"ids in the table after each round: {results}"

@@ -1,7 +1,7 @@
 """A write into a partitioned table must not commit without the trigger or policy that an acknowledged migration has added.
 
-Trigger: a transaction has its snapshot on a replica whose apply lags. DDL that locks the partitioned table and none of its partitions
-commits. The transaction then inserts a row.
+Trigger: a transaction has its snapshot on a replica whose apply lags. DDL that locks the partitioned table and none of its
+partitions commits. The transaction then inserts a row.
 Former cause: such DDL took only the names of the partitions that it had locked, and so conflicted with no writer.
 """
 
