@@ -8,13 +8,17 @@ import io.lazyrep.bench.client.SessionPool;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.LocalDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Creates and fills the on-sale tables. */
@@ -23,8 +27,12 @@ public final class DataLoader {
   private static final List<String> TABLES =
       List.of("payments", "orders", "seats", "fans", "events", "venues");
 
-  /** Its presence says that the tables are the benchmark's, and its row that they are complete. */
+  /**
+   * Its presence says that the benchmark has created tables, and its row that they are complete.
+   */
   private static final String MARKER_TABLE = "bench_load";
+
+  private static final Pattern COLUMN_DEFINITION = Pattern.compile("(?m)^ +([a-z_]+) ");
 
   private static final int PROGRESS_BATCH_COUNT = 250;
 
@@ -39,7 +47,7 @@ public final class DataLoader {
 
   private DataLoader() {}
 
-  /** Replaces the data of an earlier load. Refuses to drop rows that it did not create. */
+  /** Replaces the data of an earlier load. Refuses to drop a table that it did not create. */
   public static void load(
       SessionPool pool, Session session, int scale, int connectionCount, BenchListener listener)
       throws SQLException, IOException, InterruptedException {
@@ -91,7 +99,10 @@ public final class DataLoader {
 
   /** Returns the scale of the last complete load. */
   public static int readScale(Session session) throws SQLException {
-    long scale = queryIfTableExists(session, "SELECT event_count FROM " + MARKER_TABLE).orElse(0L);
+    long scale =
+        queryIfTableExists(
+                session, () -> session.queryLong("SELECT event_count FROM " + MARKER_TABLE))
+            .orElse(0L);
     if (scale == 0) {
       throw new IllegalArgumentException(
           "--skip-load needs a complete earlier load, and this database has none");
@@ -100,21 +111,12 @@ public final class DataLoader {
   }
 
   private static void createTables(Session session) throws SQLException, IOException {
-    if (queryIfTableExists(session, "SELECT event_count FROM " + MARKER_TABLE).isEmpty()) {
-      for (String table : TABLES) {
-        if (queryIfTableExists(session, "SELECT 1 FROM " + table + " LIMIT 1").orElse(0L) == 1) {
-          throw new IllegalArgumentException(
-              "table "
-                  + table
-                  + " has rows that the benchmark did not load: drop it or pass another --database");
-        }
-      }
-    }
     String schema;
     try (InputStream resource =
         Objects.requireNonNull(DataLoader.class.getResourceAsStream("schema.sql"))) {
       schema = new String(resource.readAllBytes(), StandardCharsets.UTF_8);
     }
+    requireOwnTables(session, schema);
     session.retry(
         () -> {
           session.update(
@@ -132,10 +134,49 @@ public final class DataLoader {
         });
   }
 
-  private static Optional<Long> queryIfTableExists(Session session, String sql)
+  /** The marker can outlive the tables, so each table must have the columns of {@code schema}. */
+  private static void requireOwnTables(Session session, String schema) throws SQLException {
+    boolean hasMarker = readColumnNames(session, MARKER_TABLE).isPresent();
+    for (String table : TABLES) {
+      Optional<List<String>> names = readColumnNames(session, table);
+      if (names.isPresent()
+          && !(hasMarker && names.get().equals(parseColumnNames(schema, table)))) {
+        throw new IllegalArgumentException(
+            "the benchmark did not create table %s: drop it or pass another --database"
+                .formatted(table));
+      }
+    }
+  }
+
+  private static List<String> parseColumnNames(String schema, String table) {
+    int start = schema.indexOf("CREATE TABLE " + table + " ");
+    return COLUMN_DEFINITION
+        .matcher(schema.substring(start, schema.indexOf(';', start)))
+        .results()
+        .map(match -> match.group(1))
+        .toList();
+  }
+
+  private static Optional<List<String>> readColumnNames(Session session, String table)
+      throws SQLException {
+    return queryIfTableExists(
+        session,
+        () -> {
+          try (Statement statement = session.connect().createStatement();
+              ResultSet rows = statement.executeQuery("SELECT * FROM " + table + " LIMIT 0")) {
+            List<String> names = new ArrayList<>();
+            for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
+              names.add(rows.getMetaData().getColumnLabel(column));
+            }
+            return names;
+          }
+        });
+  }
+
+  private static <T> Optional<T> queryIfTableExists(Session session, Session.Work<T> query)
       throws SQLException {
     try {
-      return Optional.of(session.retry(() -> session.queryLong(sql)));
+      return Optional.of(session.retry(query));
     } catch (SQLException error) {
       if (FailureKind.getSqlState(error).equals("42P01")) {
         return Optional.empty();
