@@ -28,6 +28,22 @@ JOIN lazyrep_internal.user_schemas n ON n.oid = pronamespace
 WHERE NOT lanpltrusted AND prokind <> 'a' AND NOT EXISTS (
   SELECT FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND deptype IN ('e', 'i'));
 
+-- Conflict keys follow the equality of built-in and extensions' operator classes, and the agent's own
+-- statements call the support functions. Each class has a family, and a default class also applies inside
+-- arrays, ranges and composites.
+SELECT lazyrep_internal.refuse(
+  format('%s is user-defined, and cannot be replicated', pg_describe_object(tableoid, oid, 0)),
+  'Drop it, and index an expression instead.')
+FROM (
+  SELECT tableoid, oid, tableoid AS code_class_id, oid AS code_id FROM pg_opclass
+  UNION ALL SELECT tableoid, oid, tableoid, oid FROM pg_opfamily
+  UNION ALL SELECT tableoid, oid, 'pg_proc'::regclass, amproc::oid FROM pg_amproc
+    WHERE amprocfamily IN (SELECT objid FROM pg_depend WHERE classid = 'pg_opfamily'::regclass AND deptype = 'e')
+  UNION ALL SELECT tableoid, oid, 'pg_operator'::regclass, amopopr FROM pg_amop
+    WHERE amopfamily IN (SELECT objid FROM pg_depend WHERE classid = 'pg_opfamily'::regclass AND deptype = 'e')) objects
+WHERE code_id >= 16384
+  AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = code_class_id AND objid = code_id AND deptype = 'e');
+
 -- Such a cast would also apply to the agent's SQL, and no client could drop it.
 SELECT lazyrep_internal.refuse(
   format('the cast from %s to %s changes built-in types', castsource::regtype, casttarget::regtype),
