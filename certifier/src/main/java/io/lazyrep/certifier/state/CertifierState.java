@@ -223,7 +223,7 @@ public final class CertifierState {
     } else if (command instanceof Command.ReadCounters) {
       return new CommandResult.Counters(counters.exportImage());
     } else if (command instanceof Command.RaiseCounter raise) {
-      counters.raiseField(raise.name(), raise.value());
+      counters.raiseCounter(raise);
     } else if (command instanceof Command.Unlock unlock) {
       locks.unlock(
           clientId,

@@ -5,6 +5,7 @@ import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
 import io.lazyrep.core.certification.message.SequenceDefinition;
 import io.lazyrep.core.certification.message.SessionId;
+import io.lazyrep.core.certification.message.SkippedVersions;
 import io.lazyrep.core.runtime.InjectedFault;
 import java.math.BigInteger;
 import java.util.HashMap;
@@ -85,6 +86,35 @@ final class CounterTable {
     if (!key.startsWith(Field.DROP_NUMBER.prefix) && !key.startsWith(Field.DROP_VERSION.prefix)) {
       fields.merge(key, value, Math::max);
     }
+  }
+
+  /** The decision to skip a version revokes the drops of a replica that has applied it. */
+  void raiseCounter(Command.RaiseCounter command) {
+    if (!fields.containsKey(command.name())) {
+      SkippedVersions.findDecidedVersion(command.name()).ifPresent(this::revokeDropsFrom);
+    }
+    raiseField(command.name(), command.value());
+  }
+
+  /** The replicas repeat the drops of later versions when they apply those. */
+  private void revokeDropsFrom(long firstVersion) {
+    String prefix = Field.DROP_VERSION.prefix;
+    exportImage()
+        .forEach(
+            (key, dropVersion) -> {
+              if (key.startsWith(prefix) && dropVersion >= firstVersion) {
+                fields.remove(key);
+                fields.remove(Field.DROP_NUMBER.prefix + key.substring(prefix.length()));
+              }
+            });
+  }
+
+  long readField(String key) {
+    return fields.getOrDefault(key, 0L);
+  }
+
+  void removeField(String key) {
+    fields.remove(key);
   }
 
   void stageFields(Command.StageCounters command) {

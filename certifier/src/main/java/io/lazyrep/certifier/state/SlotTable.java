@@ -19,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 final class SlotTable {
   static final int MAX_SLOT_COUNT = 64;
 
+  /**
+   * Precedes a slot's name in the counter of the committed version at its last release. Its
+   * consumer can have received that version without confirming it.
+   */
+  private static final String RELEASE_VERSION_PREFIX = "\0slot released ";
+
   /** The stored form. */
   record Image(List<Entry> entries) {
     static final Image EMPTY = new Image(List.of());
@@ -146,6 +152,7 @@ final class SlotTable {
       if (entry != null && entry.id() == drop.id()) {
         requireNoOtherOwner(entry, drop.ownerToken());
         entries.remove(drop.name());
+        counters.removeField(RELEASE_VERSION_PREFIX + drop.name());
       }
     }
   }
@@ -166,6 +173,8 @@ final class SlotTable {
               null,
               "Drop one."));
     }
+    // A restored cluster has the counters of a backup, but not its slots.
+    counters.removeField(RELEASE_VERSION_PREFIX + create.name());
     long version = committedVersion.getAsLong();
     putEntry(
         new Entry(
@@ -195,8 +204,11 @@ final class SlotTable {
     Progress progress = entry.progress();
     SkippedVersions skips = readSkips();
     if (skips.containsAnyVersion(
-        progress.lastSkippedVersion() + 1,
-        Math.max(acquire.startVersion(), progress.resumeVersion()))) {
+            progress.lastSkippedVersion() + 1,
+            Math.max(acquire.startVersion(), progress.resumeVersion()))
+        || skips.containsExposedVersion(
+            progress.lastSkippedVersion() + 1,
+            counters.readField(RELEASE_VERSION_PREFIX + entry.name()))) {
       entry =
           entry.withInvalidation("an operator has skipped a version that its consumer can have");
       putEntry(entry);
@@ -310,6 +322,7 @@ final class SlotTable {
       entries.remove(entry.name());
     } else {
       putEntry(entry.withHolder(null, false, entry.retentionSeconds()));
+      counters.raiseField(RELEASE_VERSION_PREFIX + entry.name(), committedVersion.getAsLong());
     }
   }
 

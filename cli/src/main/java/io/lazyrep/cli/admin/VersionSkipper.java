@@ -3,6 +3,7 @@ package io.lazyrep.cli.admin;
 import io.lazyrep.cli.error.CommandException;
 import io.lazyrep.core.admin.ApplyFailure;
 import io.lazyrep.core.admin.ReplicaAdminResponse.ApplyState;
+import io.lazyrep.core.backup.ImageResponse;
 import io.lazyrep.core.certification.message.BackupCounters;
 import io.lazyrep.core.certification.message.Command;
 import io.lazyrep.core.certification.message.CommandResult;
@@ -72,7 +73,13 @@ public final class VersionSkipper {
   private void requireNoBackupWithVersion() {
     List<String> certifierIds =
         client.getCluster().getNodes(Role.CERTIFIER).stream().map(NodeConfig::id).toList();
-    if (waitForQuorum(client.collectOffers(certifierIds)).values().stream()
+    Map<String, ImageResponse.Offer> offers = waitForQuorum(client.collectOffers(certifierIds));
+    List<String> silentIds = certifierIds.stream().filter(id -> !offers.containsKey(id)).toList();
+    if (!silentIds.isEmpty()) {
+      throw new CommandException(
+          "version %d was not skipped, because %s can hold a base backup that includes it; start every certifier, if necessary with an empty data directory"
+              .formatted(version, silentIds));
+    } else if (offers.values().stream()
         .flatMap(offer -> offer.backups().stream())
         .anyMatch(backup -> Objects.requireNonNull(backup.position()).version() >= version)) {
       throw new CommandException(
@@ -132,6 +139,9 @@ public final class VersionSkipper {
     for (NodeConfig replica : client.getCluster().getNodes(Role.REPLICA)) {
       waitForQuorum(
           client.submitCommand(SkippedVersions.createAbsenceCommand(replica.id(), position)));
+    }
+    if (replicaIds.size() < client.getCluster().getNodes(Role.REPLICA).size()) {
+      waitForQuorum(client.submitCommand(SkippedVersions.createExposureCommand(position)));
     }
     waitForQuorum(client.submitCommand(SkippedVersions.createCommand(position)));
   }

@@ -6,6 +6,7 @@ import io.lazyrep.core.writeset.Writeset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -21,6 +22,9 @@ public record SkippedVersions(Set<String> counterNames, Map<String, Long> absenc
 
   /** As the id of an absent replica, matches any data directory, also one of a removed node. */
   public static final String ANY_REPLICA_ID = "*";
+
+  /** As the id of an absent replica, records that the operator has left out a replica. */
+  private static final String OMITTED_REPLICA_ID = "*omitted";
 
   /** The value of the absence of {@link #ANY_REPLICA_ID} once the announcement has committed. */
   private static final long ANNOUNCED_VALUE = 2;
@@ -47,6 +51,22 @@ public record SkippedVersions(Set<String> counterNames, Map<String, Long> absenc
    */
   public static Command createAbsenceCommand(String replicaId, LogPosition position) {
     return new Command.RaiseCounter(formatAbsenceName(replicaId, position), 1);
+  }
+
+  /**
+   * Returns the command that records that a replica may have served the writeset at {@code
+   * position}, also to change streams. It must precede the decision.
+   */
+  public static Command createExposureCommand(LogPosition position) {
+    return createAbsenceCommand(OMITTED_REPLICA_ID, position);
+  }
+
+  /** Whether a skipped version in this range has had a {@link #createExposureCommand}. */
+  public boolean containsExposedVersion(long firstVersion, long lastVersion) {
+    return listMissedDecisions(ANY_REPLICA_ID).stream()
+        .filter(position -> getAbsenceValue(OMITTED_REPLICA_ID, position) > 0)
+        .anyMatch(
+            position -> position.version() >= firstVersion && position.version() <= lastVersion);
   }
 
   private static String formatAbsenceName(String replicaId, LogPosition position) {
@@ -115,6 +135,11 @@ public record SkippedVersions(Set<String> counterNames, Map<String, Long> absenc
     retained.keySet().removeIf(name -> name.startsWith(PREFIX) && parseVersion(name) > lastVersion);
     retained.keySet().removeIf(name -> name.startsWith(ABSENCE_PREFIX));
     return retained;
+  }
+
+  /** Returns the version whose decision is the counter {@code name}, if it is one. */
+  public static OptionalLong findDecidedVersion(String name) {
+    return name.startsWith(PREFIX) ? OptionalLong.of(parseVersion(name)) : OptionalLong.empty();
   }
 
   private static long parseVersion(String name) {
