@@ -51,7 +51,7 @@ def count_restored_rows(is_page_zeroed):
             return target.retry_transaction("SELECT count(*) FROM sales")[0][0]
 
 
-@known_issue("backup exited with 0, and restore printed: lazyrep: 55000")
+@known_issue("backup exited with 0, and restore printed: .*55000")
 def test_restore_has_all_rows():
     assert count_restored_rows(is_page_zeroed=True) == ROW_COUNT
 

@@ -25,7 +25,7 @@ def check_import(monkeypatch, extension):
         exit_code, output = run_import(cluster, source)
         if f"extension {extension} is left out" not in output or "Everything else can be replicated" not in output:
             raise RuntimeError(f"unexpected result of the check: {output}")
-        assert exit_code == 0, " ".join(output.splitlines()[-3:])
+        assert exit_code == 0, output
         assert cluster.retry_transaction("TABLE seats") == [(1,)]
 
 
