@@ -1,40 +1,36 @@
 """Dynamic SQL in a parallel worker reads a stale `last_value`.
 
 Trigger: a PARALLEL SAFE routine reads a sequence whose name comes from a table, in a parallel worker, after another replica's
-transaction has drawn from it and rolled back. The test forces the worker with a planner setting.
-
-Effect: the routine returns the value of the last committed draw. Without a worker it gets 0A000.
-
-Cause: check_sequence_reads in sequence-reads.sql looks only at the locks and scan counters of the leader's backend. It does
-not use SessionEffects.mayRunInWorker, as SnapshotCheck and FootprintTracker do.
+  transaction has drawn from it and rolled back. The test forces the worker with a planner setting.
+Expected: 0A000, as without a worker. A sequence that the statement names has its current value, and a table can be read.
+Former cause: check_sequence_reads looks only at the locks and scan counters of the leader's backend.
 """
 
-from support.cluster import Cluster
-from support.known_issues import known_issue
-from support.sql import execute, try_execute
+import contextlib
+
+import pytest
+
+from support.sql import execute, execute_all, try_execute
 
 SCHEMA = """
-    CREATE SEQUENCE order_ids; CREATE TABLE sequence_names (name text); INSERT INTO sequence_names VALUES ('order_ids');
+    CREATE SEQUENCE order_ids; CREATE TABLE positions AS SELECT 7::bigint AS value;
+    CREATE TABLE sources (id int, name text); INSERT INTO sources VALUES (1, 'order_ids'), (2, 'positions');
     CREATE FUNCTION read_position(name text) RETURNS bigint LANGUAGE plpgsql STABLE PARALLEL SAFE
     AS $$ DECLARE result bigint; BEGIN EXECUTE 'SELECT * FROM ' || name INTO result; RETURN result; END $$"""
-CORRECT_OUTCOMES = [([(100,)], None), (None, "0A000")]
+EXPECTED_OUTCOMES = {
+    "SELECT read_position(name) FROM sources WHERE id = 1": (None, "0A000"),
+    "SELECT read_position(name) FROM sources WHERE id = 2": ([(7,)], None),
+    "SELECT read_position('order_ids') FROM sources WHERE id = 1": ([(100,)], None),
+}
 
 
-def read_position(uses_worker):
-    with Cluster(replicas=2, dispatchers=1) as cluster:
-        cluster.retry_transaction(SCHEMA)
-        reader, writer = cluster.connect(replica=1), cluster.connect(replica=2)
+@pytest.mark.cluster(dispatchers=1)
+@pytest.mark.parametrize("uses_worker", [True, False])
+def test_routine_reads_no_stale_value(shared_cluster, uses_worker):
+    shared_cluster.retry_transaction(SCHEMA)
+    with (contextlib.closing(shared_cluster.connect(replica=1)) as reader,
+          contextlib.closing(shared_cluster.connect(replica=2)) as writer):
         if uses_worker:
             execute(reader, f"SET {'force_parallel_mode' if reader.server_version < 160000 else 'debug_parallel_query'} = on")
-        execute(writer, "BEGIN; SELECT nextval('order_ids') FROM generate_series(1, 100)")
-        execute(writer, "ROLLBACK")
-        return try_execute(reader, "SELECT read_position(name) FROM sequence_names")
-
-
-@known_issue(r"assert \(\[\(1,\)\], None\) in")
-def test_worker_reads_current_value():
-    assert read_position(uses_worker=True) in CORRECT_OUTCOMES
-
-
-def test_control_without_worker():
-    assert read_position(uses_worker=False) in CORRECT_OUTCOMES
+        execute_all(writer, "BEGIN; SELECT nextval('order_ids') FROM generate_series(1, 100)", "ROLLBACK")
+        assert {sql: try_execute(reader, sql) for sql in EXPECTED_OUTCOMES} == EXPECTED_OUTCOMES

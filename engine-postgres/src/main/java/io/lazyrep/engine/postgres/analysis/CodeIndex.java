@@ -267,6 +267,14 @@ public final class CodeIndex {
     return search.traits.contains(CodeWords.Trait.TAKES_LOCKS);
   }
 
+  /** Returns the sequences whose storage {@code text}, which a routine runs, can read. */
+  public Collection<Long> findSequenceOids(String text) {
+    Search search = new Search();
+    search.addCode(CodeWords.of(text), true);
+    search.run();
+    return search.listSequenceOids();
+  }
+
   private Reach computeReach(StatementProfile profile, String preparedText) {
     String text = profile.statement().text();
     Search search = new Search();

@@ -16,10 +16,13 @@ import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.Token;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,13 @@ final class NestedStatementTrace {
   private static final String CONTEXT_PREFIX = "SQL statement \"";
   private static final String CONTEXT_SUFFIX = "\"\nPL/";
   private static final String AGENT_CONTEXT_SUFFIX = CONTEXT_SUFFIX + "pgSQL function lazyrep_";
+  private static final String WORKER_CONTEXT_SUFFIX = "\nparallel worker";
+
+  private static final SqlError UNNAMED_SEQUENCE =
+      SqlError.ofUnsupported(
+          "dynamic SQL in a parallel worker can read a sequence without naming it",
+          "Name the column last_value in the dynamic SQL, or query the sequence directly.");
+
   private static final SqlError SUPPRESSED =
       SqlError.ofUnsupported(
           "a statement that uses client_min_messages cannot also run dynamic SQL",
@@ -53,6 +63,11 @@ final class NestedStatementTrace {
   private final PooledBackend backend;
   private final DynamicAddressCheck addressCheck;
   private final DynamicLockCheck lockCheck;
+  private final Supplier<CodeIndex> codeIndex;
+
+  /** The sequences that the transaction's statements reach, whose storage is then refreshed. */
+  private final Set<Long> refreshedSequenceOids = new HashSet<>(0);
+
   private Consumer<SqlError> refusalHandler = refusal -> {};
   private Runnable lockHandler = () -> {};
 
@@ -73,8 +88,14 @@ final class NestedStatementTrace {
   /** A text with several statements is reported once for each. */
   private String lastText = "";
 
+  private boolean wasLastTextInWorker;
+
   NestedStatementTrace(
-      PooledBackend backend, DynamicAddressCheck addressCheck, DynamicLockCheck lockCheck) {
+      PooledBackend backend,
+      DynamicAddressCheck addressCheck,
+      DynamicLockCheck lockCheck,
+      Supplier<CodeIndex> codeIndex) {
+    this.codeIndex = codeIndex;
     this.lockCheck = lockCheck;
     this.addressCheck = addressCheck;
     this.backend = backend;
@@ -102,6 +123,9 @@ final class NestedStatementTrace {
       StatementProfile profile, Operation operation, CodeIndex.@Nullable Reach reach) {
     if (routines == null) {
       return;
+    }
+    if (reach != null) {
+      refreshedSequenceOids.addAll(reach.sequenceOids());
     }
     if (profile.kind() == StatementKind.ROLLBACK_TO) {
       // It undoes the watched statement, and a failed transaction refuses any other statement.
@@ -245,10 +269,12 @@ final class NestedStatementTrace {
     }
     int end = context.indexOf(CONTEXT_SUFFIX, CONTEXT_PREFIX.length());
     String text = context.substring(CONTEXT_PREFIX.length(), end < 0 ? context.length() : end);
-    if (text.equals(lastText)) {
+    boolean isInWorker = context.endsWith(WORKER_CONTEXT_SUFFIX);
+    if (text.equals(lastText) && isInWorker == wasLastTextInWorker) {
       return;
     }
     lastText = text;
+    wasLastTextInWorker = isInWorker;
     SqlError sizeRefusal = TokenLimit.findRefusal(text);
     if (sizeRefusal != null) {
       refusalHandler.accept(sizeRefusal);
@@ -257,6 +283,13 @@ final class NestedStatementTrace {
     boolean isClientCode = !context.startsWith(AGENT_CONTEXT_SUFFIX, end);
     if (isClientCode && !addressCheck.acceptNestedText(text)) {
       refusalHandler.accept(ReachableCode.FOREIGN_ADDRESS);
+      return;
+    }
+    // check_sequence_reads sees only the locks and scans of the leader.
+    if (isClientCode
+        && isInWorker
+        && !refreshedSequenceOids.containsAll(codeIndex.get().findSequenceOids(text))) {
+      refusalHandler.accept(UNNAMED_SEQUENCE);
       return;
     }
     List<Token> tokens = SqlLexer.tokenize(text);

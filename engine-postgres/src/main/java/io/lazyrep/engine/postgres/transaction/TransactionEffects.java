@@ -55,7 +55,9 @@ final class TransactionEffects {
         new DynamicAddressCheck(() -> services.getSchemaFacts().code(), backend.code);
     DynamicLockCheck lockCheck =
         new DynamicLockCheck(() -> services.getSchemaFacts().code(), variables, start.isReadOnly());
-    trace = new NestedStatementTrace(backend, addressCheck, lockCheck);
+    trace =
+        new NestedStatementTrace(
+            backend, addressCheck, lockCheck, () -> services.getSchemaFacts().code());
     drawPlanner = new DrawPlanner(services, backend.connection);
     reachableCode = new ReachableCode(backend.connection, addressCheck, start.isPinned());
     lockTimeoutUse = new LockTimeoutUse(start.state());
