@@ -1,13 +1,7 @@
-"""A backup stores the rows of one moment with the sequences of a later one.
+"""A restored sequence repeats no id of the restored rows, also if it was set back during the backup.
 
 Trigger: while `backup` copies the log, a client deletes a table's rows and sets its sequence back. The test pauses the
 command after its first log file.
-
-Effect: `backup` and `restore` exit with 0. The restored table has the old rows, and its sequence repeats their ids. No such
-state has existed. With a primary key, insertions would get 23505.
-
-Cause: BackupWriter.appendLog fixes the last version, copies the log, and only then reads the counters. For the last version,
-BackupRestorer.restoreBackup takes each counter's current value instead of its highest one.
 """
 
 import glob
@@ -15,7 +9,6 @@ import os
 import subprocess
 
 from support.cluster import LAUNCHER, Cluster
-from support.known_issues import known_issue
 from support.processes import pause_processes
 from support.waiting import wait_until
 
@@ -49,7 +42,6 @@ def count_repeated_ids(statement):
             return target.retry_transaction("SELECT count(*) - count(DISTINCT id) FROM orders")[0][0]
 
 
-@known_issue("the restored sequence repeats an id", race="the backup can read the counters before it is paused")
 def test_restored_sequence_repeats_no_id():
     assert count_repeated_ids(RESET) == 0, "the restored sequence repeats an id"
 

@@ -42,13 +42,13 @@ final class CounterTable {
     /** Increases with every change of the position, and with every reservation. */
     CHANGE_NUMBER("change:"),
     /** The change number of the last {@link Command.SetValue}. */
-    EPOCH("epoch:"),
+    EPOCH(BackupCounters.EPOCH_PREFIX),
     SET_TOKEN("token:"),
     /** The range of the values that a {@link Command.SetValue} has replaced. */
     LOWEST_REPLACED("lowest:"),
     HIGHEST_REPLACED("highest:"),
     /** Set from {@link Command.ResumeCounters} until the next change of the position. */
-    IS_RESUMED("resumed:"),
+    IS_RESUMED(BackupCounters.RESUMED_PREFIX),
     HAS_CACHES("cached:"),
     /** The change number of the last draw, if that was a {@link Command.DrawExclusiveValues}. */
     EXCLUSIVE_CHANGE_NUMBER("exclusive:"),

@@ -138,6 +138,7 @@ public final class BackupWriter {
           "%s is a backup of cluster %s, expected %s"
               .formatted(directory.path(), earlier.clusterId(), loop.getCluster().clusterId()));
     }
+    Map<String, Long> initialCounters = fetchCounters();
     LogCopy copy = new LogCopy(earlier, loop.fetchCommittedVersion());
     Cancellable subscription =
         loop.runStep(
@@ -165,7 +166,7 @@ public final class BackupWriter {
       loop.getReactor().execute(subscription::cancel);
     }
     // Read after the log, so that they include every value that a copied writeset has drawn.
-    Map<String, Long> counters = fetchCounters();
+    Map<String, Long> counters = BackupCounters.resumeSetCounters(initialCounters, fetchCounters());
     requireRestorable(earlier, counters);
     // An earlier version of this backup can need a counter that has since been dropped.
     Map<String, Long> allCounters = new LinkedHashMap<>(earlier.counters());

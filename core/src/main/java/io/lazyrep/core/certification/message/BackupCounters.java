@@ -1,5 +1,7 @@
 package io.lazyrep.core.certification.message;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -34,5 +36,30 @@ public final class BackupCounters {
       Set.of(
           UNREPLAYABLE_VERSION, UPGRADE_VERSION, EVICTED_VERSION, EVICTABLE_VERSION, SEED_VERSION);
 
+  /** Precedes a sequence's name in the counter that changes with each {@code setval}. */
+  public static final String EPOCH_PREFIX = "epoch:";
+
+  /** The same for the flag that lets it continue after the furthest value that it has had. */
+  public static final String RESUMED_PREFIX = "resumed:";
+
   private BackupCounters() {}
+
+  /**
+   * Returns the counters for the rows of a version between the reads of {@code before} and {@code
+   * after}. A sequence that was set meanwhile can be behind those rows, so it is resumed.
+   */
+  public static Map<String, Long> resumeSetCounters(
+      Map<String, Long> before, Map<String, Long> after) {
+    Map<String, Long> counters = new LinkedHashMap<>(after);
+    after.forEach(
+        (key, epoch) -> {
+          if (key.startsWith(EPOCH_PREFIX)) {
+            counters.merge(
+                RESUMED_PREFIX + key.substring(EPOCH_PREFIX.length()),
+                epoch.equals(before.get(key)) ? 0L : 1L,
+                Math::max);
+          }
+        });
+    return counters;
+  }
 }
