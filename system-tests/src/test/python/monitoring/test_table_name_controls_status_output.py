@@ -1,17 +1,11 @@
-"""A table's name reaches the operator's terminal unescaped through `lazyrep status`.
+"""The commands print no control character of a table's name.
 
 Trigger: a role that can create a table gives it a name with a line feed and an escape character, and locks one of its rows.
-
-Effect: `status` prints both characters, so the tenant adds lines of its own to the output, such as a node's state, and can
-send control sequences to the terminal. In the lease's statement on the same line, these characters are replaced with `?`.
-
-Cause: StatusCommand.formatLeasedTable (cli) concatenates `table.name()` as it is.
 """
 
 import contextlib
 
 from support.cluster import Cluster
-from support.known_issues import known_issue
 from support.sql import execute
 
 
@@ -23,7 +17,8 @@ def read_status_during_lock(table_name):
         for _ in range(10):
             output = cluster.run_command("status").stdout
             if "leases public." in output:
-                return output
+                cluster.run_command("backup", "--to", f"{cluster.work_directory}/backup")
+                return output + cluster.run_command("restore", "--list", "--from", f"{cluster.work_directory}/backup").stdout
     raise RuntimeError(f"status shows no lease: {output}")
 
 
@@ -31,7 +26,6 @@ def check_output(output):
     assert "\x1b" not in output and "\nreplica-9" not in output, f"status prints control characters: {output!r}"
 
 
-@known_issue("status prints control characters")
 def test_status_escapes_table_name():
     check_output(read_status_during_lock("seats\nreplica-9      down\x1b[31m"))
 

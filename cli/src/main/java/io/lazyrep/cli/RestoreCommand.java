@@ -93,7 +93,9 @@ final class RestoreCommand implements Callable<Integer> {
           writesets ->
               System.out.print(
                   writesets.stream()
-                      .map(writeset -> describer.describeVersion(writeset) + "\n")
+                      .map(
+                          writeset ->
+                              TerminalLines.escapeLine(describer.describeVersion(writeset)) + "\n")
                       .collect(Collectors.joining())));
     } else if (location == null) {
       throw new CommandException("name the new cluster with --dir or --config");

@@ -60,16 +60,16 @@ final class SkipVersionCommand implements Callable<Integer> {
         return 0;
       }
       ApplyFailure failure = skipper.waitForCommonFailure();
-      System.out.println("No replica can apply version " + version + ": " + failure.error());
+      TerminalLines.printLine("No replica can apply version " + version + ": " + failure.error());
       System.out.println(
           "Its changes, all of which " + (isDryRun ? "would be" : "are") + " omitted:");
-      failure.changes().forEach(line -> System.out.println("  " + line));
+      failure.changes().forEach(line -> TerminalLines.printLine("  " + line));
       if (!isDryRun) {
         skipper.recordDecision(failure.position());
         System.out.println("The certifiers have recorded that version " + version + " is skipped.");
         skipper
             .waitForReplicas(skipper.announceDecision(failure.position()))
-            .forEach(System.out::println);
+            .forEach(TerminalLines::printLine);
       }
       return 0;
     }

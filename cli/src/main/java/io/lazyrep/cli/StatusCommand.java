@@ -124,6 +124,6 @@ final class StatusCommand implements Callable<Integer> {
                   String.join(", ", details))
               .stripTrailing());
     }
-    return String.join("\n", lines);
+    return String.join("\n", lines.stream().map(TerminalLines::escapeLine).toList());
   }
 }

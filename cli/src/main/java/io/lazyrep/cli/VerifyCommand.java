@@ -50,7 +50,7 @@ final class VerifyCommand implements Callable<Integer> {
                   REPLY_TIMEOUT,
                   node -> comparison.checksumsByReplica().containsKey(node.id()))
               .describeInvalidIndexes();
-      invalidIndexes.forEach(System.out::println);
+      invalidIndexes.forEach(TerminalLines::printLine);
       if (!skipsRebuild) {
         comparison.findOutvotedReplicas().forEach(id -> requestRebuild(client, id));
       }
@@ -67,7 +67,7 @@ final class VerifyCommand implements Callable<Integer> {
 
   private static ChecksumComparison printComparison(ClusterClient client, Duration timeout) {
     ChecksumComparison comparison = ReplicaVerifier.compare(client, timeout, System.err::println);
-    comparison.describe().forEach(System.out::println);
+    comparison.describe().forEach(TerminalLines::printLine);
     return comparison;
   }
 
