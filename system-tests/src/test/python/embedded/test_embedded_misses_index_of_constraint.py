@@ -1,20 +1,13 @@
-"""On the embedded engine, the index of a primary key or a unique constraint has no name.
+"""On the embedded engine, the index of a key constraint has the name of that constraint.
 
 Trigger: a migration names such an index, as in `to_regclass('seats_code_key')`, `DROP INDEX IF EXISTS` or `CREATE INDEX IF
 NOT EXISTS`.
-
-Effect: `to_regclass` returns null. `DROP INDEX IF EXISTS` succeeds and leaves the constraint, where PostgreSQL gives 2BP01.
-`CREATE UNIQUE INDEX IF NOT EXISTS` builds a second index, which then rejects rows that PostgreSQL accepts.
-
-Cause: NameScope and SchemaEdit (engine-h2) look the name up with H2's `Schema.findIndex`, and H2 does not name the index of a
-constraint after that constraint.
 """
 
 import pytest
 
 from support.cluster import Cluster
 from support.imports import Source
-from support.known_issues import known_issue
 from support.sql import execute, try_execute
 
 SCHEMA = """DROP TABLE IF EXISTS seats; CREATE TABLE seats (id int PRIMARY KEY, code text UNIQUE, holder text);
@@ -22,6 +15,8 @@ SCHEMA = """DROP TABLE IF EXISTS seats; CREATE TABLE seats (id int PRIMARY KEY, 
 MIGRATIONS = {
     "to_regclass": ["SELECT to_regclass('{name}') IS NULL"],
     "drop": ["DROP INDEX IF EXISTS {name}"],
+    "duplicate": ["CREATE INDEX {name} ON seats (holder)"],
+    "table": ["CREATE TABLE {name} (id int)"],
     "create": ["CREATE UNIQUE INDEX IF NOT EXISTS {name} ON seats (holder)",
                "INSERT INTO seats VALUES (1, 'a', 'A'), (2, 'b', 'A')"],
 }
@@ -39,17 +34,15 @@ def compare_with_one_server(connections, statements, index_name):
     for statement in statements:
         sql = statement.format(name=index_name)
         actual, expected = (try_execute(connection, sql) for connection in connections)
-        if actual == (None, "0A000"):
-            return
         assert actual == expected, f"{sql} gives {actual}, and on one server {expected}"
 
 
-@known_issue(".* gives .*, and on one server")
+@pytest.mark.parametrize("index_name", ["seats_code_key", "seats_pkey"])
 @pytest.mark.parametrize("migration", MIGRATIONS)
-def test_index_of_constraint_has_its_name(connections, migration):
-    compare_with_one_server(connections, MIGRATIONS[migration], "seats_code_key")
+def test_index_of_constraint_has_its_name(connections, migration, index_name):
+    compare_with_one_server(connections, MIGRATIONS[migration], index_name)
 
 
 def test_control_plain_index(connections):
-    for statements in MIGRATIONS.values():
-        compare_with_one_server(connections, statements, "seats_plain_key")
+    for migration in "to_regclass", "drop", "create":
+        compare_with_one_server(connections, MIGRATIONS[migration], "seats_plain_key")

@@ -96,12 +96,17 @@ public final class DdlRunner {
   private @Nullable ObjectName readNewName(DialectCursor cursor) {
     boolean allowsExisting = cursor.accept("if", "not", "exists");
     ObjectName name = scope.qualifyNewName(ObjectName.read(cursor));
-    if (scope.findRelation(name) == null && scope.findSequence(name) == null) {
-      return name;
-    } else if (!allowsExisting) {
-      throw new SqlErrorException("42P07", "relation \"" + name.name() + "\" already exists");
+    return checkNameIsUnused(name, allowsExisting) ? name : null;
+  }
+
+  /** Tables, views, sequences and indexes share the names of a schema. */
+  private boolean checkNameIsUnused(ObjectName qualifiedName, boolean allowsExisting) {
+    boolean isUnused = scope.findRelationName(qualifiedName) == null;
+    if (!isUnused && !allowsExisting) {
+      throw new SqlErrorException(
+          "42P07", "relation \"" + qualifiedName.name() + "\" already exists");
     }
-    return null;
+    return isUnused;
   }
 
   private String createTable(DialectCursor cursor) {
@@ -151,7 +156,7 @@ public final class DdlRunner {
 
   private void createIndex(DialectCursor cursor, boolean isUnique) {
     cursor.accept("concurrently");
-    String condition = cursor.accept("if", "not", "exists") ? "IF NOT EXISTS " : "";
+    boolean allowsExisting = cursor.accept("if", "not", "exists");
     String givenName = cursor.isAt("on") ? null : cursor.readIdentifier();
     cursor.expect("on");
     ObjectName table = getQualifiedName(scope.getTable(ObjectName.read(cursor)));
@@ -169,15 +174,18 @@ public final class DdlRunner {
       }
     }
     cursor.expectEnd();
+    String schema = Objects.requireNonNull(table.schema());
+    if (givenName != null
+        && !checkNameIsUnused(new ObjectName(schema, givenName), allowsExisting)) {
+      return;
+    }
     applyEdit(
         edit -> {
-          String schema = Objects.requireNonNull(table.schema());
           String name = givenName != null ? givenName : edit.generateName(schema, nameParts, "idx");
           edit.executeStatement(
-              "CREATE %s INDEX %s%s ON %s (%s)"
+              "CREATE %s INDEX %s ON %s (%s)"
                   .formatted(
                       isUnique ? "UNIQUE" : "",
-                      condition,
                       new ObjectName(schema, name).toSql(),
                       table.toSql(),
                       String.join(", ", keys)));
@@ -301,12 +309,17 @@ public final class DdlRunner {
     if (kind.equals("schema")) {
       return scope.session().getDatabase().findSchema(name.name()) == null ? null : name.toSql();
     } else if (kind.equals("index")) {
-      return scope.getCandidateSchemas(name).stream()
-          .map(schema -> new ObjectName(schema, name.name()))
-          .filter(scope::hasIndex)
-          .map(ObjectName::toSql)
-          .findFirst()
-          .orElse(null);
+      ObjectName index =
+          scope.getCandidateSchemas(name).stream()
+              .map(schema -> new ObjectName(schema, name.name()))
+              .filter(scope::hasIndex)
+              .findFirst()
+              .orElse(null);
+      if (index != null && scope.hasKeyConstraint(index)) {
+        throw new SqlErrorException(
+            "2BP01", "cannot drop index " + name.name() + " because its constraint requires it");
+      }
+      return index == null ? null : index.toSql();
     } else if (kind.equals("sequence")) {
       SchemaDefinition.Sequence sequence = scope.findSequence(name);
       if (sequence != null

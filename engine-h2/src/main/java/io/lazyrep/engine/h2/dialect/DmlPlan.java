@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.h2.command.dml.Update;
 import org.h2.command.query.Select;
@@ -38,6 +39,9 @@ public final class DmlPlan implements Plan {
   private @Nullable PreparedSql conflictUpdate;
   private int @Nullable [] arbiterColumns;
   private boolean hasConflictClause;
+
+  /** Whether RETURNING reads session state that the write of each row can change. */
+  private boolean returnsChangingState;
 
   /** The client's parameters come first, then the existing row, then the proposed row. */
   private int firstRowParameterIndex;
@@ -80,6 +84,10 @@ public final class DmlPlan implements Plan {
       if (items.stream().anyMatch(token -> token.isWord("select"))) {
         throw Refusals.create("subqueries in RETURNING");
       }
+      returnsChangingState =
+          namesFunction(items, "currval")
+              || namesFunction(items, "lastval")
+              || (namesFunction(items, "current_setting") && namesFunction(tokens, "set_config"));
       returningQuery =
           new PreparedSql(
               scope.session(),
@@ -100,6 +108,12 @@ public final class DmlPlan implements Plan {
       parts.add(conflictUpdate);
     }
     signature = new Signature(PreparedSql.inferParameterTypes(translator, parts), columns);
+  }
+
+  private static boolean namesFunction(List<Token> tokens, String name) {
+    return IntStream.range(1, tokens.size())
+        .anyMatch(
+            index -> tokens.get(index).isSymbol("(") && tokens.get(index - 1).value().equals(name));
   }
 
   public StoredTable getTable() {
@@ -281,9 +295,14 @@ public final class DmlPlan implements Plan {
                   : (existing, proposed) -> updateConflictingRow(parameters, existing, proposed)));
     }
     statement.executeUpdate(parameters);
-    String tag = command + (command.equals("INSERT") ? " 0 " : " ") + writer.finishStatement();
+    int rowCount = writer.finishStatement();
+    String tag = command + (command.equals("INSERT") ? " 0 " : " ") + rowCount;
     if (returningQuery == null) {
       return Result.ofTag(tag);
+    } else if (returnsChangingState && rowCount > 1) {
+      throw Refusals.create(
+          "currval(), lastval(), or current_setting() beside set_config(), in the RETURNING clause of several rows",
+          "Return the column instead.");
     }
     writer.exposeAffectedRows(table);
     return new Result(tag, returningQuery.executeQuery(parameters));

@@ -11,6 +11,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.h2.constraint.ConstraintUnique;
 import org.h2.engine.SessionLocal;
 import org.h2.schema.Schema;
 import org.h2.table.Table;
@@ -110,7 +111,15 @@ public record NameScope(
 
   boolean hasIndex(ObjectName qualifiedName) {
     Schema schema = session.getDatabase().findSchema(qualifiedName.schema());
-    return schema != null && schema.findIndex(session, qualifiedName.name()) != null;
+    return hasKeyConstraint(qualifiedName)
+        || (schema != null && schema.findIndex(session, qualifiedName.name()) != null);
+  }
+
+  /** PostgreSQL gives the index of such a constraint its name, and H2 does not. */
+  boolean hasKeyConstraint(ObjectName qualifiedName) {
+    Schema schema = session.getDatabase().findSchema(qualifiedName.schema());
+    return schema != null
+        && schema.findConstraint(session, qualifiedName.name()) instanceof ConstraintUnique;
   }
 
   public StoredTable getTable(ObjectName name) {
