@@ -7,6 +7,7 @@ import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Row;
 import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.sql.SqlLexer;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.Token;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -198,7 +199,7 @@ public final class FootprintIndex {
     Code code = Code.parse(statement, false);
     // The client's encoding need not be UTF-8.
     if (code.names().size() > MAX_NAME_COUNT
-        || code.names().stream().anyMatch(name -> !isAscii(name) && !isDefined(name))) {
+        || code.names().stream().anyMatch(name -> !SqlText.isAscii(name) && !isDefined(name))) {
       return null;
     }
     Search search = new Search();
@@ -206,10 +207,6 @@ public final class FootprintIndex {
     return search.addCode(code, false) && search.run()
         ? new Prediction(List.copyOf(search.tables), search.takesLocks)
         : null;
-  }
-
-  private static boolean isAscii(String name) {
-    return name.chars().allMatch(character -> character <= Byte.MAX_VALUE);
   }
 
   private boolean isDefined(String name) {

@@ -3,6 +3,7 @@ package io.lazyrep.engine.postgres.analysis;
 import io.lazyrep.core.SqlError;
 import io.lazyrep.core.SqlErrorException;
 import io.lazyrep.core.execution.Statement;
+import io.lazyrep.sql.SqlText;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.StatementShape;
 import io.lazyrep.sql.StatementSyntax;
@@ -35,8 +36,6 @@ public record StatementProfile(
 
   /** Bounds the time and memory for a statement with bulk data. */
   private static final int MAX_TOKEN_COUNT = MAX_CACHED_LENGTH;
-
-  private static final int MAX_IDENTIFIER_LENGTH = 63;
 
   public static StatementProfile of(Statement statement) {
     StatementSyntax syntax =
@@ -123,9 +122,7 @@ public record StatementProfile(
       return null;
     }
     String name = tokens.get(index).value();
-    return tokens.get(index).isWord("all")
-        ? ""
-        : name.substring(0, Math.min(name.length(), MAX_IDENTIFIER_LENGTH));
+    return tokens.get(index).isWord("all") ? "" : SqlText.truncateIdentifier(name);
   }
 
   /** Returns the index of the keyword in {@code EXPLAIN EXECUTE} or {@code AS EXECUTE}, or -1. */

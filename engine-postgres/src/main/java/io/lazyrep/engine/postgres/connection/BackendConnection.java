@@ -225,7 +225,7 @@ public final class BackendConnection {
     statements.retainKeys(sqlTexts);
   }
 
-  /** Closes the statement {@code name} at the start of the next segment. */
+  /** Closes the statement {@code name}, which must be ASCII, at the start of the next segment. */
   public void closeStatementLater(String name) {
     statements.evictName(name);
   }

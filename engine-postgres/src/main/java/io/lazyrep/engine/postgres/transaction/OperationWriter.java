@@ -670,7 +670,7 @@ public final class OperationWriter {
     failCopy("the transaction was aborted");
     effects.close();
     if (sqlStatements != null) {
-      sqlStatements.discardDefinitions();
+      backend.isRetired |= !sqlStatements.tryDiscardDefinitions();
     }
   }
 

@@ -144,8 +144,13 @@ public final class SqlPreparedStatements {
     }
   }
 
-  /** Removes the session's statements from the backend before its next use. */
-  public void discardDefinitions() {
-    usedNames.forEach(connection::closeStatementLater);
+  /**
+   * Removes the session's statements from the backend before its next use. Returns false if the
+   * backend must have none: under the encoding of that use, another name than an ASCII one can be
+   * invalid or name another statement.
+   */
+  public boolean tryDiscardDefinitions() {
+    usedNames.stream().filter(SqlText::isAscii).forEach(connection::closeStatementLater);
+    return usedNames.stream().allMatch(SqlText::isAscii);
   }
 }
