@@ -1,16 +1,11 @@
-"""The slot functions check the login role, so a role without REPLICATION can drop a consumer's slot.
+"""The slot functions check the current role, as on one server.
 
 Trigger: a session whose login has REPLICATION runs as a tenant's role, after SET ROLE or inside the tenant's SECURITY DEFINER
-function. The reverse case is an administrator's SECURITY DEFINER wrapper, through which a role without the attribute manages
-its slot.
+function. That role could drop a consumer's slot. Conversely, an administrator's SECURITY DEFINER wrapper got 42501.
+Cause: the check ran in a SECURITY DEFINER function, which cannot see its caller, and so read `session_user`.
 
-Effect: the tenant's role drops the slot, so the consumer must copy all tables again. The wrapper gets 42501. One PostgreSQL
-server checks the current role: it refuses the first two, and permits the wrapper. `log_min_duration_statement` has the same
-mistake: a tenant's role can change it in a session that the owner has opened.
-
-Cause: `require_replication_role` in slots.sql reads `rolreplication` of `session_user`, because its caller
-`lazyrep_call_slots` is SECURITY DEFINER and cannot see the current role. SessionContext.checkLogThreshold (dispatcher) tests
-`isOwner` of the login.
+Still open: in a session that the owner has opened, a tenant's role can change `log_min_duration_statement`. The dispatcher checks
+that setting, and knows only the login (SessionContext.checkLogThreshold).
 """
 
 import contextlib
@@ -60,7 +55,6 @@ def compare_with_one_server(servers, user, statements):
     assert actual == expected, f"(SQLSTATE, slots) is {actual}, and on one server {expected}"
 
 
-@known_issue(r"\(SQLSTATE, slots\) is")
 @pytest.mark.parametrize("user, statements", [
     ("warehouse", ["SET ROLE tenant", DROP_SLOT]),
     ("warehouse", ["SELECT shared.drop_slot_as_tenant()"]),
