@@ -1,15 +1,9 @@
-"""The slow-query log and a lease's statement show some constants.
+"""The slow-query log and a lease's statement show no constant, in any notation.
 
-Trigger: (1) a number in a notation of PostgreSQL 16 and later, such as 4111_1111_1111_1111 or 0x5EC2E7. PostgreSQL 15 rejects
-the statement, which is logged too. (2) `SET` with a value that is not in single quotes, such as `SET app.token = "s3cr3t"`.
-(3) A password in double quotes, in a block at READ COMMITTED. The server rejects it, and the slow-query log omits it.
-
-Effect: the dispatcher's log has `$1_1111_1111_1111`, `$1x5EC2E7` and the whole value of the `SET`. `pg_stat_statements` has
-the same text. The status page, which needs no login, shows the number of (1) and the password of (3) as the cause of a lease.
-
-Cause: (1) SqlLexer.readNumber (sql) knows neither underscores nor the prefixes 0x, 0o and 0b, so the rest of the number is a
-word. (2) NormalizedText.isConstant goes by the token's type, and the value of a `SET` can be an identifier. (3) The lease's
-text lacks NormalizedText's rule for passwords.
+Trigger: a number in a notation of PostgreSQL 16, such as 4111_1111_1111_1111 or 0x5EC2E7; the value of a `SET` without single
+quotes; or a password in double quotes, which the server rejects. The dispatcher's log, `pg_stat_statements` and the status page,
+which needs no login, showed them.
+Cause: both texts took a token's type for the whole truth, and only one of them had a rule for passwords.
 """
 
 import contextlib
@@ -18,7 +12,6 @@ import pytest
 
 from support.cluster import Cluster
 from support.home import wait_for_lease_release
-from support.known_issues import known_issue
 from support.nodes import fetch_page, read_log
 from support.sql import execute, try_execute
 from support.waiting import wait_for_result
@@ -41,11 +34,12 @@ def list_lines_with_value(cluster, sql, value):
     return [line for line in read_log(cluster, "dispatcher-1").splitlines() if value in line.partition("statement:")[2]]
 
 
-@known_issue("the log shows the constant")
 @pytest.mark.parametrize("sql, value", [
     ("SELECT 4111_1111_1111_1111", "1111_1111_1111"),
     ("SELECT 0x5EC2E7", "5EC2E7"),
     ('SET app.token = "s3cr3t"', "s3cr3t"),
+    ("SET LOCAL app.token TO s3cr3t", "s3cr3t"),
+    ('ALTER ROLE lazyrep SET application_name = "s3cr3t"', "s3cr3t"),
 ])
 def test_log_omits_constant(logging_cluster, sql, value):
     lines = list_lines_with_value(logging_cluster, sql, value)
@@ -63,7 +57,6 @@ def read_lease_metrics(cluster, sql):
                                         if line.startswith("lazyrep_replica_leased_table{")], "a lease")
 
 
-@known_issue("the lease shows the constant")
 @pytest.mark.parametrize("sql, value", [
     ("SELECT * FROM cards WHERE number = 4111_1111_1111_1111 FOR UPDATE", "1111_1111_1111"),
     ('ALTER ROLE lazyrep PASSWORD "s3cr3t"', "s3cr3t"),

@@ -11,10 +11,7 @@ public final class NormalizedText {
    * {@code text} may be invalid or truncated.
    */
   public static String normalizeStatement(String text) {
-    List<Token> tokens = SqlLexer.tokenize(text);
-    TokenCursor cursor = new TokenCursor(tokens);
-    boolean isRoleCommand =
-        cursor.acceptAny("create", "alter") && cursor.acceptAny("role", "user", "group");
+    List<Token> tokens = Constants.tokenize(text);
     int parameterNumber = findHighestParameter(tokens);
     StringBuilder result = new StringBuilder();
     Token previous = null;
@@ -23,10 +20,7 @@ public final class NormalizedText {
         String separator = text.substring(previous.end(), token.start());
         result.append(separator.isBlank() ? separator : " ");
       }
-      // The server rejects a password without single quotes, but it is a password nevertheless.
-      if (isRoleCommand && previous != null && previous.isWord("password") && !isConstant(token)) {
-        return result.append(token.isWord("null") ? "NULL" : "$" + ++parameterNumber).toString();
-      } else if (isConstant(token)) {
+      if (Constants.isConstant(token)) {
         result.append('$').append(++parameterNumber);
       } else {
         result.append(text, token.start(), token.end());
@@ -34,13 +28,6 @@ public final class NormalizedText {
       previous = token;
     }
     return result.toString();
-  }
-
-  private static boolean isConstant(Token token) {
-    return switch (token.type()) {
-      case STRING, BIT_STRING, NUMBER, UNTERMINATED -> true;
-      default -> false;
-    };
   }
 
   private static int findHighestParameter(List<Token> tokens) {

@@ -1,7 +1,7 @@
 package io.lazyrep.replica.lease;
 
 import io.lazyrep.core.execution.Operation;
-import io.lazyrep.sql.SqlLexer;
+import io.lazyrep.sql.Constants;
 import io.lazyrep.sql.Token;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -59,14 +59,11 @@ final class LeaseCauses {
     StringBuilder redacted = new StringBuilder();
     boolean isTruncated = source.length() < text.length();
     int previousEnd = 0;
-    for (Token token : SqlLexer.tokenize(source)) {
+    for (Token token : Constants.tokenize(source)) {
       String spelling = source.substring(token.start(), token.end());
       redacted.append(token.start() > previousEnd && !redacted.isEmpty() ? " " : "");
       previousEnd = token.end();
-      switch (token.type()) {
-        case WORD, QUOTED_IDENTIFIER, PARAMETER, SYMBOL -> redacted.append(spelling);
-        default -> redacted.append('?');
-      }
+      redacted.append(Constants.isConstant(token) ? "?" : spelling);
       // The end of such a literal depends on standard_conforming_strings.
       if (token.type() == Token.Type.STRING && spelling.contains("\\'")) {
         isTruncated = true;
