@@ -60,11 +60,12 @@ record StartupParameters(
     if (!FALSE_VALUES.contains(replication) && !replication.equals("database")) {
       throw ReplicationParser.createPhysicalRefusal();
     }
-    parseOptions(Objects.requireNonNullElse(values.remove("options"), ""))
-        .forEach(values::putIfAbsent);
+    Map<String, String> settings =
+        parseOptions(Objects.requireNonNullElse(values.remove("options"), ""));
+    values.forEach((name, value) -> assignSetting(settings, name, value));
     Map<String, String> engineSettings = new HashMap<>();
     Map<TrackedSetting, String> dispatcherSettings = new EnumMap<>(TrackedSetting.class);
-    values.forEach(
+    settings.forEach(
         (name, value) -> {
           TrackedSetting setting = TrackedSetting.find(name);
           if (setting != null && !setting.isKnownToEngine()) {
@@ -112,10 +113,18 @@ record StartupParameters(
             "42601",
             "invalid command-line argument for server process: " + Identifiers.quote(argument));
       }
-      settings.put(
+      assignSetting(
+          settings,
           assignment.substring(2, separatorIndex).replace('-', '_').toLowerCase(Locale.ROOT),
           assignment.substring(separatorIndex + 1));
     }
     return settings;
+  }
+
+  private static void assignSetting(Map<String, String> settings, String name, String value) {
+    settings.merge(
+        name,
+        value,
+        name.equals(DateStyles.NAME) ? DateStyles::mergeValues : (earlier, later) -> later);
   }
 }

@@ -1,6 +1,7 @@
 package io.lazyrep.engine.postgres.session;
 
 import io.lazyrep.core.SqlErrorException;
+import io.lazyrep.core.execution.SessionState;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.QueryResult;
 import io.lazyrep.engine.postgres.connection.Row;
@@ -22,6 +23,8 @@ public record RoleDefaults(
     RoleDirectory roles,
     Map<String, String> serverValues) {
   public static final RoleDefaults NONE = new RoleDefaults(Map.of(), RoleDirectory.EMPTY, Map.of());
+
+  private static final String DATE_STYLE = "datestyle";
 
   /** A later row takes precedence. */
   private static final String LIST_DEFAULTS =
@@ -82,6 +85,19 @@ public record RoleDefaults(
   /** Returns the defaults of a session of {@code user} that starts now. */
   public Map<String, String> findDefaults(String user) {
     return byRole.getOrDefault(user, Map.of());
+  }
+
+  /**
+   * Returns the defaults that take effect in {@code state}, a session that starts now. A startup
+   * parameter replaces a default, but a {@code DateStyle} with one component would keep the other.
+   */
+  public Map<String, String> findInitialDefaults(SessionState state) {
+    Map<String, String> defaults = findDefaults(state.user());
+    if (defaults.containsKey(DATE_STYLE) && state.startupParameters().containsKey(DATE_STYLE)) {
+      defaults = new HashMap<>(defaults);
+      defaults.remove(DATE_STYLE);
+    }
+    return defaults;
   }
 
   /** Whether the custom parameter {@code name} has no value without its stored default. */

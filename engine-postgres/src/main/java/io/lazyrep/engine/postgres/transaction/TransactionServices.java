@@ -111,7 +111,7 @@ public final class TransactionServices {
 
   public ClientSettings findSettings(SessionState state, Map<String, String> settings) {
     Map<String, String> defaults =
-        state.defaults() != null ? state.defaults() : roleDefaults.findDefaults(state.user());
+        state.defaults() != null ? state.defaults() : roleDefaults.findInitialDefaults(state);
     return settingsCache.get(
         new SettingsKey(
             new ClientSettings.Login(state.user(), defaults),
