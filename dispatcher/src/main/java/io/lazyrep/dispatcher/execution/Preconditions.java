@@ -108,7 +108,7 @@ final class Preconditions implements BatchWaits {
     this.lease = lease;
     unresolvedTables =
         transaction.tableLockReferences.addBatch(
-            batch.getStatements(), !batch.getTableLocks().tables().isEmpty());
+            batch.getStatements(), !batch.getTableLocks().tables().isEmpty(), session::decodeText);
     if (!transaction.hasStarted()
         && !finish
         && !transaction.isReadCommitted(session)
@@ -447,9 +447,10 @@ final class Preconditions implements BatchWaits {
                 Stream.concat(
                         reply.tables().stream(),
                         reply.treeMembers().stream().map(TreeMember::rootName))
-                    .toList());
+                    .toList(),
+                session::decodeText);
     lockedTableVersions =
-        batch.getTableLocks().selectLockedTables(reply.tables()).stream()
+        batch.getTableLocks().selectLockedTables(reply.tables(), session::decodeText).stream()
             .distinct()
             .collect(Collectors.toMap(table -> table, cluster.versions()::getTableVersion));
     if (batch.getStatements().stream()

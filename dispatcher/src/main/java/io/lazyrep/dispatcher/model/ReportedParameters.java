@@ -18,6 +18,10 @@ public final class ReportedParameters {
     return current.getOrDefault(name, "");
   }
 
+  public ClientEncoding getEncoding() {
+    return new ClientEncoding(get("client_encoding"));
+  }
+
   /** Writes a ParameterStatus for each value that the client does not know yet. */
   public void writeChanges(ByteBuf output) {
     if (!sent.equals(current)) {

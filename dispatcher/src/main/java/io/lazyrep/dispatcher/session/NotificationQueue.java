@@ -7,6 +7,7 @@ import io.lazyrep.core.memory.Reservation;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.writeset.Notification;
 import io.lazyrep.dispatcher.model.ChannelSet;
+import io.lazyrep.dispatcher.model.ClientEncoding;
 import io.lazyrep.dispatcher.model.LocalState;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.SessionContext;
@@ -182,7 +183,7 @@ final class NotificationQueue implements NotificationHub.Subscriber {
   }
 
   private ClientEncoding getEncoding() {
-    return new ClientEncoding(context.getParameters().get("client_encoding"));
+    return context.getParameters().getEncoding();
   }
 
   private static long estimateBytes(Notification notification) {

@@ -64,6 +64,9 @@ final class Session implements Pipeline.Owner {
   /** The Query message in progress, if it began outside a transaction block. */
   private @Nullable String openingScript;
 
+  /** Present while {@code script} has a semicolon, and other characters than ASCII. */
+  private @Nullable ScriptEncoding scriptEncoding;
+
   private boolean hasSyntaxError;
   private Cancellable limitCheck = () -> {};
   private LoginQueue.@Nullable Login login;
@@ -323,7 +326,10 @@ final class Session implements Pipeline.Owner {
   private boolean continueScript(Iterator<String> remaining) {
     if (!remaining.hasNext()) {
       synchronize();
-    } else if (pipeline.isBatchFull()) {
+    } else if (pipeline.isBatchFull()
+        || (scriptEncoding != null
+            && scriptEncoding.mayHaveChanged()
+            && !pipeline.isBatchEmpty())) {
       pipeline.runBatch();
     } else {
       try {
@@ -331,7 +337,13 @@ final class Session implements Pipeline.Owner {
         if (remaining.hasNext()) {
           pipeline.setInScript(true);
         }
+        if (scriptEncoding != null) {
+          text = scriptEncoding.convertStatement(text, context.getParameters().getEncoding());
+        }
         ParsedStatement statement = server.statements.parseSimple(text);
+        if (scriptEncoding != null) {
+          scriptEncoding.addStatement(statement);
+        }
         updateLogThreshold();
         recorder.onExecute(recorder.createCall(statement));
         runner.runSimple(statement);
@@ -425,6 +437,10 @@ final class Session implements Pipeline.Owner {
     statements.replace("", null);
     Iterator<String> texts = text.indexOf(';') < 0 ? List.of(text).iterator() : new SqlScript(text);
     script = texts.hasNext() ? texts : List.of("").iterator();
+    scriptEncoding =
+        texts instanceof SqlScript
+            ? ScriptEncoding.find(text, context.getParameters().getEncoding())
+            : null;
     openingScript = pipeline.getTransaction().isExplicit() ? null : text;
     if (texts instanceof SqlScript && SyntaxCheck.commitsEarly(text)) {
       pipeline.runBatch(() -> checkSyntax(text, error -> error.ifPresent(pipeline::raise)));

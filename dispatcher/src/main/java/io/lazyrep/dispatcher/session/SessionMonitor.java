@@ -200,8 +200,7 @@ final class SessionMonitor {
 
   /** Omits the incomplete character that a truncation can leave at the end of {@code bytes}. */
   String decodeText(String bytes) {
-    String text =
-        new ClientEncoding(context.getParameters().get("client_encoding")).decodeText(bytes);
+    String text = context.getParameters().getEncoding().decodeText(bytes);
     return text.endsWith("\ufffd") ? text.substring(0, text.length() - 1) : text;
   }
 }

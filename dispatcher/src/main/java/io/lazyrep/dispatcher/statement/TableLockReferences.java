@@ -1,7 +1,6 @@
 package io.lazyrep.dispatcher.statement;
 
 import io.lazyrep.core.execution.TableReference;
-import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
 import io.lazyrep.sql.Token;
@@ -9,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +25,12 @@ public final class TableLockReferences {
 
   private final Set<String> createdNames = new HashSet<>(0);
 
-  /** Returns the tables to lease for {@code statements}, the next batch of the transaction. */
-  public List<TableReference> addBatch(List<ParsedStatement> statements, boolean hasTableLocks) {
+  /**
+   * Returns the tables to lease for {@code statements}, the next batch of the transaction. {@code
+   * decoder} converts a name from the client's encoding.
+   */
+  public List<TableReference> addBatch(
+      List<ParsedStatement> statements, boolean hasTableLocks, UnaryOperator<String> decoder) {
     if (!hasTableLocks) {
       statements.forEach(this::recordCreation);
       return List.of();
@@ -44,7 +48,15 @@ public final class TableLockReferences {
         }
       }
     }
-    return List.copyOf(references);
+    return references.stream().map(reference -> decodeNames(reference, decoder)).toList();
+  }
+
+  private static TableReference decodeNames(
+      TableReference reference, UnaryOperator<String> decoder) {
+    List<String> schemas = reference.schemas();
+    return new TableReference(
+        schemas == null ? null : schemas.stream().map(decoder).toList(),
+        decoder.apply(reference.name()));
   }
 
   private void recordCreation(ParsedStatement statement) {
@@ -60,7 +72,7 @@ public final class TableLockReferences {
     if (cursor.accept("table") && (!cursor.accept("if", "not", "exists") || isTemporary)) {
       List<String> name = cursor.acceptQualifiedName();
       if (name.size() == 1) {
-        createdNames.add(WireFormat.decodeUtf8(name.get(0)));
+        createdNames.add(name.get(0));
       }
     }
   }
@@ -76,7 +88,6 @@ public final class TableLockReferences {
         return cursor.readUntil(";").stream()
             .filter(token -> !token.isSymbol(","))
             .map(Token::value)
-            .map(WireFormat::decodeUtf8)
             .toList();
       }
     }

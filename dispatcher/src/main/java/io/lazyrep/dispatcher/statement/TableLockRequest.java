@@ -1,7 +1,6 @@
 package io.lazyrep.dispatcher.statement;
 
 import io.lazyrep.core.execution.TableReference;
-import io.lazyrep.pgwire.WireFormat;
 import io.lazyrep.sql.ConstraintValidation;
 import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
@@ -9,11 +8,13 @@ import io.lazyrep.sql.Token;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * The tables whose other writers a statement must stop so that it can commit under load. They come
  * from its text alone: a table that is missed costs a retry, never a wrong result.
  *
+ * @param tables their names as the client has encoded them, with one char for each byte
  * @param waits false for {@code NOWAIT}
  */
 public record TableLockRequest(Set<TableReference> tables, boolean waits, Purpose purpose) {
@@ -131,11 +132,15 @@ public record TableLockRequest(Set<TableReference> tables, boolean waits, Purpos
   }
 
   /** Returns those of {@code resolvedTables}, which include the tables of views, that it locks. */
-  public List<String> selectLockedTables(List<String> resolvedTables) {
+  public List<String> selectLockedTables(
+      List<String> resolvedTables, UnaryOperator<String> decoder) {
     return purpose != Purpose.VIEW_DEFINITION
         ? resolvedTables
         : resolvedTables.stream()
-            .filter(name -> tables.stream().anyMatch(view -> name.endsWith("." + view.name())))
+            .filter(
+                name ->
+                    tables.stream()
+                        .anyMatch(view -> name.endsWith("." + decoder.apply(view.name()))))
             .toList();
   }
 
@@ -178,7 +183,7 @@ public record TableLockRequest(Set<TableReference> tables, boolean waits, Purpos
   private static void addTable(CommandCursor cursor, Set<TableReference> tables) {
     cursor.accept("if", "exists");
     cursor.accept("only");
-    List<String> name = cursor.acceptQualifiedName().stream().map(WireFormat::decodeUtf8).toList();
+    List<String> name = cursor.acceptQualifiedName();
     if (!name.isEmpty()) {
       tables.add(
           new TableReference(

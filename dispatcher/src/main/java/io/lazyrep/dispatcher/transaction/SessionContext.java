@@ -155,6 +155,11 @@ public final class SessionContext implements SessionAnalyses.NameContext {
     return parameters;
   }
 
+  /** Converts {@code bytes}, with one char for each, from the client's encoding. */
+  public String decodeText(String bytes) {
+    return parameters.getEncoding().decodeText(bytes);
+  }
+
   public LocalState getLocalState() {
     return localState;
   }

@@ -1,4 +1,4 @@
-package io.lazyrep.dispatcher.session;
+package io.lazyrep.dispatcher.model;
 
 import io.lazyrep.core.SqlErrorException;
 import java.nio.charset.Charset;
@@ -9,10 +9,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts the channels and payloads of notifications for one {@code client_encoding}. Encoded text
- * has one char for each byte.
+ * Converts the texts that the dispatcher interprets or sends for one {@code client_encoding}.
+ * Encoded text has one char for each byte.
  */
-record ClientEncoding(String name) {
+public record ClientEncoding(String name) {
   private static final int FIRST_TABLE_BYTE = 0xa0;
 
   // The characters of the bytes from FIRST_TABLE_BYTE, for the parts of ISO 8859 that Java lacks.
@@ -31,7 +31,7 @@ record ClientEncoding(String name) {
           "EUC_TW",
           Map.of("卄", "a4bf"));
 
-  String decodeText(String bytes) {
+  public String decodeText(String bytes) {
     String table = findTable();
     if (table == null) {
       Charset charset = getCharset();
@@ -51,7 +51,7 @@ record ClientEncoding(String name) {
   }
 
   /** Throws 22P05 if the encoding lacks a character of {@code text}. */
-  String encodeText(String text) {
+  public String encodeText(String text) {
     String table = findTable();
     if (table != null) {
       int[] codes = text.chars().map(character -> encodeCharacter(character, table)).toArray();

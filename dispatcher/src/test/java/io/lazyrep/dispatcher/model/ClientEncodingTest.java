@@ -1,4 +1,4 @@
-package io.lazyrep.dispatcher.session;
+package io.lazyrep.dispatcher.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
