@@ -38,6 +38,7 @@ def list_lines_with_value(cluster, sql, value):
     ("SELECT 4111_1111_1111_1111", "1111_1111_1111"),
     ("SELECT 0x5EC2E7", "5EC2E7"),
     ('SET app.token = "s3cr3t"', "s3cr3t"),
+    ("CREATE OR REPLACE FUNCTION f() RETURNS int SET application_name = s3cr3t RETURN 1", "s3cr3t"),
     ("SET LOCAL app.token TO s3cr3t", "s3cr3t"),
     ('ALTER ROLE lazyrep SET application_name = "s3cr3t"', "s3cr3t"),
 ])

@@ -24,6 +24,7 @@ public final class Constants {
     TokenCursor cursor = new TokenCursor(tokens);
     boolean isAssignment = cursor.isAt("set");
     boolean isDefinition = cursor.acceptAny("create", "alter");
+    cursor.accept("or", "replace");
     boolean isRoleCommand = isDefinition && cursor.acceptAny("role", "user", "group");
     boolean storesSetting =
         isRoleCommand
@@ -39,8 +40,13 @@ public final class Constants {
         return tokens.subList(0, index + 1);
       }
       isAssignment |= storesSetting && previous.isWord("set");
-      isInValue |= isAssignment && (previous.isSymbol("=") || previous.isWord("to"));
-      if (isInValue && token.isIdentifier() && !token.isWord("default")) {
+      boolean followsName = previous.isSymbol("=") || previous.isWord("to");
+      isInValue |= isAssignment && followsName;
+      // The clauses of a routine can follow the list of values.
+      if (isInValue
+          && (followsName || previous.type() == Token.Type.SYMBOL)
+          && token.isIdentifier()
+          && !token.isWord("default")) {
         tokens.set(index, toConstant(token));
       }
     }
