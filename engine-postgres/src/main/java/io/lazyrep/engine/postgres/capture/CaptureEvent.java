@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.capture;
 
+import io.lazyrep.engine.postgres.catalog.TableName;
 import io.lazyrep.engine.postgres.changes.RowImage;
 import io.lazyrep.engine.postgres.connection.Row;
 import java.nio.charset.StandardCharsets;
@@ -81,7 +82,7 @@ record CaptureEvent(
   /** A table with children whose own columns, triggers, rules, policies or options have changed. */
   static final char CHANGED_PARENT = 'd';
 
-  /** A relation that a new or replaced view names. */
+  /** The schema and the name of a new or replaced view that names the relation. */
   static final char VIEW_SOURCE = 'v';
 
   /** The image of a row that is locked in this mode. */
@@ -189,6 +190,11 @@ record CaptureEvent(
   /** Returns one of the texts in the first value, which zero bytes separate. */
   String getText(int index) {
     return listTexts().get(index);
+  }
+
+  /** Returns the name whose schema and name are the two texts of the first value. */
+  TableName getTableName() {
+    return new TableName(getText(0), getText(1));
   }
 
   List<String> listTexts() {

@@ -237,24 +237,29 @@ final class ConflictKeyBuilder {
    * the rows that were written through the view after the snapshot.
    */
   private void addSwitchedViews(List<CaptureEvent> events) {
-    Set<String> queriedTables = listRootNames(events, CaptureEvent.QUERIED_TABLE);
-    queriedTables.removeAll(listRootNames(events, CaptureEvent.VIEW_SOURCE));
+    Set<String> queriedTables = new HashSet<>();
+    Map<TableName, Set<String>> newSourcesByView = new HashMap<>();
     for (CaptureEvent event : events) {
-      long oid = event.relationOid();
-      if (event.kind() == CaptureEvent.TABLE_LOCK
-          && catalog.isView(oid)
-          && !Collections.disjoint(catalog.listViewSources(oid), queriedTables)) {
-        lockTable(Objects.requireNonNull(catalog.findRootName(oid)), snapshotVersion);
+      String rootName = catalog.findRootName(event.relationOid());
+      if (rootName != null && event.kind() == CaptureEvent.QUERIED_TABLE) {
+        queriedTables.add(rootName);
+      } else if (rootName != null && event.kind() == CaptureEvent.VIEW_SOURCE) {
+        newSourcesByView
+            .computeIfAbsent(event.getTableName(), view -> new HashSet<>())
+            .add(rootName);
       }
     }
-  }
-
-  private Set<String> listRootNames(List<CaptureEvent> events, char kind) {
-    return events.stream()
-        .filter(event -> event.kind() == kind)
-        .map(event -> catalog.findRootName(event.relationOid()))
-        .filter(Objects::nonNull)
-        .collect(Collectors.toCollection(HashSet::new));
+    for (CaptureEvent event : events) {
+      long oid = event.relationOid();
+      if (event.kind() == CaptureEvent.TABLE_LOCK && catalog.isView(oid)) {
+        TableName view = Objects.requireNonNull(catalog.findName(oid));
+        Set<String> removedSources = new HashSet<>(catalog.listViewSources(oid));
+        removedSources.removeAll(newSourcesByView.getOrDefault(view, Set.of()));
+        if (!Collections.disjoint(removedSources, queriedTables)) {
+          lockTable(view.toString(), snapshotVersion);
+        }
+      }
+    }
   }
 
   /**
@@ -265,7 +270,7 @@ final class ConflictKeyBuilder {
     for (CaptureEvent event : events) {
       if (event.kind() == CaptureEvent.TABLE_NAME
           && catalog.findName(event.relationOid()) == null) {
-        String name = new TableName(event.getText(0), event.getText(1)).toString();
+        String name = event.getTableName().toString();
         getAccess(name);
         getAccess(Catalog.getRootMemberName(name));
       }

@@ -92,10 +92,12 @@ final class VersionTracker implements StatementTracker {
       keyShareTables = keyShareTables.union(tables);
     } else if (reach != null && profile.canRunCode()) {
       CodeIndex.LockUse use = reach.lockUse();
-      if (reach.takesLocks() || use.mayFireLockingCode() || reach.executesData()) {
+      // No index has the temporary routines and views of a pinned session.
+      boolean hasUnknownCode = reach.executesData() || start.isPinned();
+      if (reach.takesLocks() || use.mayFireLockingCode() || hasUnknownCode) {
         lockClauseTables = TableSet.ALL;
       }
-      if (use.mayShareKeys() || reach.executesData()) {
+      if (use.mayShareKeys() || hasUnknownCode) {
         keyShareTables = TableSet.ALL;
       }
     }

@@ -114,7 +114,7 @@ BEGIN
         RETURN QUERY SELECT 'N'::"char", t.oid, last_command,
             lazyrep_internal.encode_fields(nspname, relname), NULL::bytea
         FROM lazyrep_internal.own_tables t WHERE relkind IN ('r', 'p', 'm');
-        RETURN QUERY SELECT c.kind, c.relation_id, last_command, NULL::bytea, NULL::bytea
+        RETURN QUERY SELECT c.kind, c.relation_id, last_command, c.view_name, NULL::bytea
         FROM lazyrep_internal.describe_indirect_changes() c;
         PERFORM pg_stat_force_next_flush();
         RETURN QUERY SELECT f.kind, f.relation_id, last_command, f.first_value, NULL::bytea

@@ -45,10 +45,10 @@ $$;
 -- The events for a transaction's changes of relations through which statements reach the rows of others:
 -- the parents with a changed column, trigger, policy or rule, and the relations that its new views name.
 CREATE OR REPLACE FUNCTION lazyrep_internal.describe_indirect_changes()
-RETURNS TABLE (kind "char", relation_id oid) LANGUAGE plpgsql AS $$
+RETURNS TABLE (kind "char", relation_id oid, view_name bytea) LANGUAGE plpgsql AS $$
 BEGIN
     RETURN QUERY
-    SELECT 'd'::"char", t.oid FROM lazyrep_internal.own_tables t
+    SELECT 'd'::"char", t.oid, NULL::bytea FROM lazyrep_internal.own_tables t
     WHERE blocks_writers AND CASE WHEN EXISTS (SELECT FROM pg_class c WHERE c.oid = t.oid AND relhassubclass) THEN EXISTS (
         SELECT FROM (
             SELECT tableoid, ctid, xmin FROM pg_attribute WHERE attrelid = t.oid
@@ -59,7 +59,8 @@ BEGIN
         ) definitions (catalog_id, row_id, row_xmin)
         WHERE lazyrep_internal.is_own_row(catalog_id, row_id, row_xmin)) END
     UNION
-    SELECT 'v', lazyrep_internal.list_rule_relations(r.oid) FROM lazyrep_internal.own_tables t,
+    SELECT 'v', lazyrep_internal.list_rule_relations(r.oid), lazyrep_internal.encode_fields(nspname, relname)
+    FROM lazyrep_internal.own_tables t,
         LATERAL (SELECT oid, tableoid, ctid, xmin FROM pg_rewrite WHERE ev_class = t.oid OFFSET 0) r
     WHERE relkind = 'v' AND lazyrep_internal.is_own_row(r.tableoid, r.ctid, r.xmin);
 END $$;
