@@ -1,21 +1,17 @@
-"""An open writer of a table without a key leaves stale and duplicate rows in a new subscriber.
+"""An open writer of a table without a key must not leave stale and duplicate rows in a new subscriber.
 
 Trigger: a transaction has updated and deleted rows of a table without a replica identity. It is still open while the first
-publication and the subscription are created, and commits afterwards.
-
-Effect: the subscriber silently keeps the deleted row, and has both the old and the new version of the updated row. With one
-PostgreSQL server, the creation of the slot waits for the open transaction, and the initial copy includes it.
-
-Cause: neither CREATE PUBLICATION nor a new slot waits for or aborts that writer, so its commit lies in the stream.
-TransactionDecoder.decodeRows then drops the deletions and updates of a table without an identity, and sends the insertions.
+publication and the subscription are created, and then commits.
+Former cause: the publication did not abort that writer. The stream omitted its deletions, and sent its insertions.
 """
 
 import concurrent.futures
 import contextlib
 
+import pytest
+
 from support.cluster import PASSWORD, Cluster
 from support.imports import Source
-from support.known_issues import known_issue
 from support.sql import execute, try_execute
 from support.waiting import wait_until
 
@@ -23,12 +19,13 @@ SCHEMA = "CREATE TABLE scans (ticket int, gate text); CREATE TABLE markers (id i
 QUERY = "SELECT * FROM scans ORDER BY 1, 2"
 
 
-def check_subscriber(publisher, uri, subscriber):
+def check_subscriber(publisher, uri, subscriber, level="REPEATABLE READ", tables="ALL TABLES"):
     publisher.execute(f"{SCHEMA}; INSERT INTO scans VALUES (1, 'north'), (2, 'north')")
     subscriber.execute(SCHEMA)
     with contextlib.closing(publisher.connect()) as writer, concurrent.futures.ThreadPoolExecutor() as executor:
-        execute(writer, "BEGIN; UPDATE scans SET gate = 'south' WHERE ticket = 1; DELETE FROM scans WHERE ticket = 2")
-        publisher.execute("CREATE PUBLICATION changes FOR ALL TABLES")
+        execute(writer, f"BEGIN ISOLATION LEVEL {level}")
+        execute(writer, "UPDATE scans SET gate = 'south' WHERE ticket = 1; DELETE FROM scans WHERE ticket = 2")
+        publisher.execute(f"CREATE PUBLICATION changes FOR {tables}")
         creation = executor.submit(subscriber.execute, f"CREATE SUBSCRIPTION subscriber CONNECTION '{uri}' PUBLICATION changes")
         # The timeout ends the wait if the slot waits for the writer.
         wait_until(lambda: subscriber.execute(QUERY), 10)
@@ -41,11 +38,12 @@ def check_subscriber(publisher, uri, subscriber):
     assert subscriber.execute(QUERY) == publisher.execute(QUERY), f"the subscriber has {subscriber.execute(QUERY)}"
 
 
-@known_issue(r"the subscriber has \[\(1, 'north'\), \(1, 'south'\)")
-def test_subscriber_has_equal_rows():
+@pytest.mark.parametrize("level, tables", [("REPEATABLE READ", "ALL TABLES"), ("READ COMMITTED", "TABLE scans, markers")])
+def test_subscriber_has_equal_rows(level, tables):
     with Cluster(replicas=2, dispatchers=1) as cluster, Source(cluster) as subscriber:
         cluster.retry_transaction("ALTER ROLE lazyrep REPLICATION")
-        check_subscriber(cluster, f"postgresql://lazyrep:{PASSWORD}@127.0.0.1:{cluster.port}/lazyrep?sslmode=disable", subscriber)
+        uri = f"postgresql://lazyrep:{PASSWORD}@127.0.0.1:{cluster.port}/lazyrep?sslmode=disable"
+        check_subscriber(cluster, uri, subscriber, level, tables)
 
 
 def test_control_with_postgres_as_publisher():

@@ -1,7 +1,7 @@
 """A row lock from a temporary function or view must keep its conflict with a READ COMMITTED holder after an update of the row.
 
-Trigger: seller A, at READ COMMITTED, locks the show in a routine and sells the last ticket. Seller B, with an older snapshot, locks
-the show FOR UPDATE through a temporary function or view, counts, inserts, and updates the show's row.
+Trigger: seller A, at READ COMMITTED, locks the show in a routine and sells the last ticket. Seller B, with an older snapshot,
+locks the show FOR UPDATE through a temporary function or view, counts, inserts, and updates the show's row.
 Former cause: the index of code has no temporary objects, so the written row got no lock marker.
 """
 
@@ -15,7 +15,8 @@ SCHEMA = """CREATE TABLE tickets (fan text PRIMARY KEY);
     CREATE TABLE shows (id int PRIMARY KEY, updated_at timestamptz); INSERT INTO shows VALUES (1);
     CREATE FUNCTION lock_show() RETURNS void LANGUAGE plpgsql AS 'BEGIN PERFORM FROM shows WHERE id = 1 FOR UPDATE; END'"""
 LOCKS = {
-    "function": ("CREATE FUNCTION {schema}.take_lock() RETURNS int LANGUAGE sql AS 'SELECT id FROM shows WHERE id = 1 FOR UPDATE'",
+    "function": ("CREATE FUNCTION {schema}.take_lock() RETURNS int LANGUAGE sql"
+                 " AS 'SELECT id FROM shows WHERE id = 1 FOR UPDATE'",
                  "SELECT {schema}.take_lock()"),
     "view": ("CREATE VIEW {schema}.locked_show AS SELECT id FROM shows WHERE id = 1 FOR UPDATE", "TABLE {schema}.locked_show"),
 }

@@ -85,6 +85,9 @@ record CaptureEvent(
   /** The schema and the name of a new or replaced view that names the relation. */
   static final char VIEW_SOURCE = 'v';
 
+  /** A table without a replica identity that the transaction has added to a publication. */
+  static final char PUBLISHED_KEYLESS_TABLE = 'I';
+
   /** The image of a row that is locked in this mode. */
   static final char FOR_UPDATE = 'U';
 

@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -399,8 +400,17 @@ public final class CapturedChanges {
         .thenApply(invalidatedTables -> lockTables(writeset, invalidatedTables));
   }
 
-  /** Makes {@code writeset} abort the older writers of {@code names} that commit after it. */
-  private Writeset lockTables(Writeset writeset, Set<String> names) {
+  /**
+   * Makes {@code writeset} abort the older writers that commit after it, of {@code
+   * invalidatedTables} and of the tables that it publishes without a replica identity.
+   */
+  private Writeset lockTables(Writeset writeset, Set<String> invalidatedTables) {
+    Set<String> names = new LinkedHashSet<>(invalidatedTables);
+    for (CaptureEvent event : events) {
+      if (event.kind() == CaptureEvent.PUBLISHED_KEYLESS_TABLE) {
+        Optional.ofNullable(initialCatalog.findRootName(event.relationOid())).ifPresent(names::add);
+      }
+    }
     Map<String, TableAccess> accesses = new LinkedHashMap<>();
     writeset.tables().forEach(access -> accesses.put(access.table(), access));
     for (String name : names) {

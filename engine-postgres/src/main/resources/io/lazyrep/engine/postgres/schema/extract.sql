@@ -116,6 +116,8 @@ BEGIN
         FROM lazyrep_internal.own_tables t WHERE relkind IN ('r', 'p', 'm');
         RETURN QUERY SELECT c.kind, c.relation_id, last_command, c.view_name, NULL::bytea
         FROM lazyrep_internal.describe_indirect_changes() c;
+        RETURN QUERY SELECT 'I'::"char", id, last_command, NULL::bytea, NULL::bytea
+        FROM lazyrep_internal.list_published_keyless_tables() id;
         PERFORM pg_stat_force_next_flush();
         RETURN QUERY SELECT f.kind, f.relation_id, last_command, f.first_value, NULL::bytea
         FROM lazyrep_internal.describe_footprint() f;

@@ -145,8 +145,28 @@ BEGIN
             WHERE prrelid = full_tables.oid OR prrelid IN (SELECT pg_partition_ancestors(full_tables.oid))));
 END $$;
 
+-- The tables without a replica identity that this transaction has published. The stream could not name the rows that an
+-- older transaction updates or deletes in them.
+CREATE OR REPLACE FUNCTION lazyrep_internal.list_published_keyless_tables() RETURNS SETOF oid
+LANGUAGE plpgsql SET enable_seqscan = on AS $$
+DECLARE
+    has_all_tables boolean := EXISTS (
+        SELECT FROM pg_publication WHERE puballtables AND lazyrep_internal.is_own_row(tableoid, ctid, xmin));
+    listed_ids oid[] := ARRAY(SELECT prrelid FROM pg_publication_rel WHERE lazyrep_internal.is_own_row(tableoid, ctid, xmin));
+BEGIN
+    IF NOT has_all_tables AND listed_ids = '{}' THEN
+        RETURN;
+    END IF;
+    RETURN QUERY SELECT c.oid FROM pg_class c JOIN lazyrep_internal.user_schemas n ON n.oid = relnamespace
+    WHERE relkind = 'r' AND relreplident <> 'f'
+        AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisvalid AND indimmediate
+            AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END)
+        AND (has_all_tables OR c.oid = ANY (listed_ids)
+            OR (relispartition AND listed_ids && ARRAY(SELECT relid::oid FROM pg_partition_ancestors(c.oid))));
+END $$;
+
 -- The server refuses an update or deletion in a published table without a replica identity. The applier needs them
--- for a trial, for a rewrite, and for a transaction that is older than the publication.
+-- for a trial, for a rewrite, and for a logged transaction that is older than the publication.
 CREATE OR REPLACE FUNCTION lazyrep_internal.set_identity_checks(are_enabled boolean) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
