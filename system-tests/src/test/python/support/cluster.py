@@ -12,6 +12,7 @@ import tempfile
 
 import psycopg2
 
+from support.indexes import check_zone_probe
 from support.ports import PortRange
 from support.sql import call_with_retry, execute, retry_transaction
 from support.waiting import wait_for_result
@@ -31,7 +32,9 @@ class Cluster:
 
     def __init__(self, engine="postgres", replicas=2, certifiers=1, dispatchers=2, settings=None, java_options="-Xmx1g",
                  has_test_defaults=True):
+        self.engine = engine
         self.replica_count = replicas
+        self.may_have_zone_probe = False
         self.environment = dict(os.environ, LAZYREP_PASSWORD=PASSWORD)
         if has_test_defaults:
             self.environment["LAZYREP_JAVA_OPTIONS"] = \
@@ -52,14 +55,21 @@ class Cluster:
             self.prepare_start()
             self.run_command("cluster", "up", *self.up_options)
         except BaseException:
-            self.__exit__()
+            self.remove_cluster()
             raise
         return self
 
     def prepare_start(self):
         """A hook for subclasses. It runs before the nodes start, when `port` and `work_directory` are known."""
 
-    def __exit__(self, *_):
+    def __exit__(self, exception_type=None, *_):
+        try:
+            if exception_type is None and self.may_have_zone_probe:
+                check_zone_probe(self)
+        finally:
+            self.remove_cluster()
+
+    def remove_cluster(self):
         with contextlib.suppress(OSError, subprocess.TimeoutExpired):
             self.run_command("cluster", "down", check=False)
             with open(f"{self.directory}/lazyrep.toml") as file:
@@ -80,6 +90,7 @@ class Cluster:
 
     def run_command(self, *arguments, check=True, timeout=240):
         """Runs `lazyrep ARGUMENTS --dir DIR`, and returns the CompletedProcess."""
+        self.may_have_zone_probe |= arguments[0] in ("restore", "import")
         result = subprocess.run([LAUNCHER, *arguments, "--dir", self.directory], env=self.environment,
                                 text=True, capture_output=True, timeout=timeout)
         if check and result.returncode != 0:

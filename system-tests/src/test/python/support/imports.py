@@ -10,12 +10,13 @@ import psycopg2
 import pytest
 
 from support.cluster import LAUNCHER, Cluster
+from support.indexes import CREATE_ZONE_PROBE, INSERT_ZONE_PROBE, TIME_ZONE
 from support.sql import execute
 from support.waiting import wait_until
 
 DATABASE = "tickets"
 SEATS = """CREATE TABLE seats (id int PRIMARY KEY, fan text); INSERT INTO seats SELECT generate_series(1, 3);
-    CREATE MATERIALIZED VIEW free_seats AS SELECT id FROM seats WHERE fan IS NULL;"""
+    CREATE MATERIALIZED VIEW free_seats AS SELECT id FROM seats WHERE fan IS NULL;""" + CREATE_ZONE_PROBE + INSERT_ZONE_PROBE
 
 
 def get_program_path(name):
@@ -33,7 +34,7 @@ class Source:
         self.port = cluster.reserve_port()
         self.encoding = encoding
         self.settings = dict(port=self.port, listen_addresses="127.0.0.1", unix_socket_directories="",
-                             wal_level="logical", shared_buffers="32MB", timezone="UTC") | (settings or {})
+                             wal_level="logical", shared_buffers="32MB", timezone=TIME_ZONE) | (settings or {})
         self.uri = f"postgresql://postgres@127.0.0.1:{self.port}/{DATABASE}"
 
     def __enter__(self):
@@ -85,6 +86,8 @@ class ImportProcess:
 
     def __init__(self, cluster, source, *options, environment=None):
         ImportProcess.process_count += 1
+        self.source = source
+        cluster.may_have_zone_probe = True
         self.log_path = f"{cluster.work_directory}/import-{ImportProcess.process_count}.log"
         with open(self.log_path, "w") as log:
             self.process = subprocess.Popen(
@@ -111,6 +114,8 @@ class ImportProcess:
 
     def wait_until_following(self):
         self.wait_for_output("Following the changes")
+        if self.source.execute("SELECT FROM pg_class WHERE relname = 'zone_probe'"):
+            self.source.execute(INSERT_ZONE_PROBE)
 
     def wait_for_exit(self, timeout_seconds=180):
         return self.process.wait(timeout_seconds)

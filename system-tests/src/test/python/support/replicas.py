@@ -53,11 +53,11 @@ def check_replicas(cluster, sql, expected_rows):
         f"expected {expected_rows}, rows by replica: {rows_by_replica}")
 
 
-def connect_to_server(cluster, replica_id):
+def connect_to_server(cluster, replica_id, **options):
     """Returns a connection to the replica's own socket."""
     with open(f"{cluster.directory}/data/{replica_id}/engine/data/postmaster.pid") as file:
         _, _, _, port, socket_directory, *_ = file.read().split("\n")
-    return psycopg2.connect(host=socket_directory, port=port, user="lazyrep_agent", dbname="lazyrep")
+    return psycopg2.connect(host=socket_directory, port=port, user="lazyrep_agent", dbname="lazyrep", **options)
 
 
 def execute_on_server(cluster, replica_id, sql, parameters=None, autocommit=False):
