@@ -68,8 +68,8 @@ public record SourceCheck(DatabaseLocale locale, List<String> tables, List<Strin
       }
       refusals.addAll(locale.listRefusals(cluster, database.fetchLocale()));
       refusals.addAll(database.checkSchema(source, work.resolve("schema")));
-      refusals.addAll(database.listColumnOrderRefusals(source));
-      differences.addAll(database.listColumnOrderDifferences(source));
+      refusals.addAll(database.listCatalogRefusals(source));
+      differences.addAll(database.listCatalogDifferences(source));
       differences.addAll(database.listTimeZoneDifferences());
       check = new SourceCheck(locale.locale(), database.listTables(), database.listSummaryNames());
     }

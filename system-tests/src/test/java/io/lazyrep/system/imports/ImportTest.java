@@ -108,10 +108,8 @@ class ImportTest {
               "role deputy loses LOGIN",
               "every role may use language plpgsql",
               "role auditor loses the attribute REPLICATION",
-              "table public.seated_tickets (id, price, seat) has this new column order",
-              "table public.box_tickets (id, price, seat) has this new column order",
               "session_replication_role of role shop is left out")
-          .doesNotContain("standing_tickets");
+          .doesNotContain("_tickets");
       assertThat(cluster.getStatus().committedVersion()).isZero();
 
       cluster.kill("certifier-3");

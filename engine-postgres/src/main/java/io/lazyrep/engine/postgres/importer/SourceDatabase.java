@@ -169,22 +169,13 @@ public final class SourceDatabase implements AutoCloseable {
             .formatted(Connector.SUPERUSER));
   }
 
-  List<String> listColumnOrders() throws IOException {
-    return session.queryColumn(formatColumnOrderQuery("true"));
-  }
-
-  /**
-   * The query lists the columns of each inheritance child whose pg_class row meets {@code
-   * condition}.
-   */
-  static String formatColumnOrderQuery(String condition) {
-    return """
-      SELECT format('%%s (%%s)', attrelid::regclass, string_agg(attname, ', ' ORDER BY attnum))
-      FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
-      WHERE relkind IN ('r', 'p') AND attrelid IN (SELECT inhrelid FROM pg_inherits) AND attnum > 0 AND NOT attisdropped
-        AND %s
-      GROUP BY attrelid ORDER BY 1"""
-        .formatted(condition);
+  /** Returns a JSON object with the column names of each inheritance child, by its SQL name. */
+  String fetchColumnOrders() throws IOException {
+    return session.queryValue(
+        """
+        SELECT coalesce(jsonb_object_agg(oid::regclass::text, ARRAY(
+          SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)), '{}')::text
+        FROM pg_class c WHERE relkind = 'r' AND NOT relispartition AND oid IN (SELECT inhrelid FROM pg_inherits)""");
   }
 
   /** Returns a refusal for each of {@code tables}, given as SQL names, that pg_dump cannot read. */
@@ -241,6 +232,9 @@ public final class SourceDatabase implements AutoCloseable {
   public List<String> listDifferences() throws IOException {
     List<String> differences =
         new ArrayList<>(session.queryColumn(readQuery("source-differences.sql")));
+    if (snapshotId != null) {
+      differences.addAll(session.queryColumn(PsqlSession.readScript("server-differences.sql")));
+    }
     if (canReadPasswords()) {
       differences.addAll(
           session.queryColumn(

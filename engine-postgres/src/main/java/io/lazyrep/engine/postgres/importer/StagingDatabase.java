@@ -57,6 +57,24 @@ public final class StagingDatabase {
       UNION ALL SELECT pg_get_ruledef(oid) FROM pg_rewrite WHERE oid >= 16384 AND ev_type <> '1'
       """;
 
+  private static final String TEXT_SEARCH_MAPPINGS =
+      """
+      SELECT concat(cfgname, ':', (
+        SELECT string_agg(concat(maptokentype, ' ', mapdict::regdictionary), ',' ORDER BY maptokentype, mapseqno)
+        FROM pg_ts_config_map WHERE mapcfg = c.oid))
+      FROM pg_ts_config c WHERE cfgnamespace = 'pg_catalog'::regnamespace ORDER BY 1""";
+
+  private static final String TEXT_SEARCH_DICTIONARIES =
+      """
+      SELECT concat(dictname, ':', dictinitoption) FROM pg_ts_dict
+      WHERE dictnamespace = 'pg_catalog'::regnamespace ORDER BY 1""";
+
+  /** Reverts keep-column-order.sql. */
+  private static final String DROP_COLUMN_ORDERS =
+      """
+      DROP FUNCTION lazyrep_internal.keep_column_order, lazyrep_internal.renumber_columns CASCADE;
+      DROP TABLE lazyrep_internal.source_column_orders""";
+
   private final ClusterConfig cluster;
   private final ClientPrograms programs;
 
@@ -138,14 +156,6 @@ public final class StagingDatabase {
     return refusals;
   }
 
-  /** Follows {@link #checkSchema}. pg_dump puts the inherited columns of a table first. */
-  public List<String> listColumnOrderDifferences(SourceDatabase source) throws IOException {
-    return describeReorderedTables(
-        source,
-        "true",
-        "table %s has this new column order, which affects SELECT *, and INSERT or COPY without a column list");
-  }
-
   /** Follows {@link #checkSchema}. The copy has no record of the time zone of each write. */
   public List<String> listTimeZoneDifferences() throws IOException {
     try (PsqlSession session = new PsqlSession(programs)) {
@@ -162,24 +172,31 @@ public final class StagingDatabase {
     }
   }
 
-  /** Follows {@link #checkSchema}. The fields of a composite value are copied by position. */
-  public List<String> listColumnOrderRefusals(SourceDatabase source) throws IOException {
-    return describeReorderedTables(
-        source,
-        """
-        EXISTS (SELECT FROM pg_type t JOIN pg_depend ON refobjid IN (t.oid, typarray)
-          WHERE t.oid = reltype AND refclassid = 'pg_type'::regclass AND deptype = 'n'
-            AND classid IN ('pg_class'::regclass, 'pg_type'::regclass))""",
-        "values of the row type of table %s cannot be replicated in this new column order. Convert them to jsonb.");
+  /** Follows {@link #checkSchema}. pg_dump omits a superuser's changes of pg_catalog. */
+  public List<String> listCatalogRefusals(SourceDatabase source) throws IOException {
+    return listChangedCatalogObjects(source, TEXT_SEARCH_MAPPINGS).stream()
+        .map(
+            "the mappings of the built-in text search configuration %s were changed. Use a copy in another schema, and revert them."
+                ::formatted)
+        .toList();
   }
 
-  private List<String> describeReorderedTables(
-      SourceDatabase source, String condition, String template) throws IOException {
+  /** As {@link #listCatalogRefusals}. These options can also differ between major versions. */
+  public List<String> listCatalogDifferences(SourceDatabase source) throws IOException {
+    return listChangedCatalogObjects(source, TEXT_SEARCH_DICTIONARIES).stream()
+        .map("the built-in text search dictionary %s gets other options"::formatted)
+        .toList();
+  }
+
+  /** {@code query} returns a name, a colon and a definition. An object must exist in both. */
+  private List<String> listChangedCatalogObjects(SourceDatabase source, String query)
+      throws IOException {
     try (PsqlSession session = new PsqlSession(programs)) {
-      Set<String> sourceOrders = Set.copyOf(source.listColumnOrders());
-      return session.queryColumn(SourceDatabase.formatColumnOrderQuery(condition)).stream()
-          .filter(order -> !sourceOrders.contains(order))
-          .map(template::formatted)
+      List<String> sourceRows = source.queryColumn(query);
+      return session.queryColumn(query).stream()
+          .filter(row -> !sourceRows.contains(row))
+          .map(row -> row.substring(0, row.indexOf(':')))
+          .filter(name -> sourceRows.stream().anyMatch(row -> row.startsWith(name + ":")))
           .toList();
     }
   }
@@ -240,6 +257,7 @@ public final class StagingDatabase {
   private List<String> createTables(SourceDatabase source, Path archive) throws IOException {
     List<String> arguments = prepareRestore(source, archive);
     restoreSections(arguments, "--section=pre-data");
+    executeScript(DROP_COLUMN_ORDERS);
     int fillfactor = cluster.get(PostgresSettings.FILLFACTOR);
     executeScript(
         """
@@ -343,6 +361,9 @@ public final class StagingDatabase {
     executeScript(
         "SELECT format('ALTER EVENT TRIGGER %I DISABLE', evtname) FROM pg_event_trigger WHERE evtenabled = 'O' \\gexec\n"
             + String.join(";\n", source.listRoleStatements()));
+    executeScript(
+        PsqlSession.readScript("keep-column-order.sql")
+            .replace("@ORDERS@", SqlText.quoteLiteral(source.fetchColumnOrders())));
     List<String> omittedExtensions = listOmittedExtensions(source);
     List<String> omittedTags = source.listPrivilegeTags(omittedExtensions);
     List<String> entries =

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * Runs PostgreSQL's client programs against one database. The methods block.
@@ -16,6 +17,9 @@ import java.util.Map;
  */
 public record ClientPrograms(
     PostgresInstallation installation, String connectionString, Map<String, String> environment) {
+  /** What an engine's {@code set_config} tells its agent. */
+  private static final Pattern SETTING_NOTICE = Pattern.compile("(?m)^INFO: +[0-9a-f]+\n");
+
   /** The exit code, and the standard output and error together. */
   public record Result(int exitCode, String output) {}
 
@@ -50,7 +54,11 @@ public record ClientPrograms(
     Result result = runProgram(program, arguments);
     if (result.exitCode() != 0) {
       throw new IOException(
-          program + " exited with code " + result.exitCode() + ": " + result.output().strip());
+          program
+              + " exited with code "
+              + result.exitCode()
+              + ": "
+              + SETTING_NOTICE.matcher(result.output()).replaceAll("").strip());
     }
     return result.output();
   }
