@@ -26,7 +26,7 @@ and did not run on attached servers ([bugs/truncated-table-file.md](bugs/truncat
 The check therefore reads the changed pages at the end of each file. It reads WAL only after a missed checkpoint, or to excuse a
 missing page by a `VACUUM`. An attached server always has a missed checkpoint after its restart, because the agent sees it too late.
 
-The recorder reads only files, so it takes no lock that a client or the applier could meet.
+Apart from the WAL for a [damaged page](bugs/uncompared-backup-makes-damage-permanent.md), the recorder reads only files, so it takes no lock that a client or the applier could meet.
 
 ## Cost (reasoned)
 

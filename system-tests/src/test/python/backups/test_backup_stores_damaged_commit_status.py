@@ -1,18 +1,15 @@
-"""A compared base backup stores a zeroed page of pg_xact, and then does not restore.
+"""A base backup does not store a zeroed page of pg_xact.
 
-Trigger: the disk of one of two serving replicas zeroes an older page of pg_xact, which its server still has in memory. Rows
-of transactions in that page have no hint bits yet. A base backup of that replica follows.
+Trigger: the disk of one of two serving replicas zeroes an older page of pg_xact, which its server still has in memory.
+Rows of transactions in that page have no hint bits yet. A base backup of that replica follows.
 
-Effect: the comparison passes, the certifiers store the backup, and `backup` exits with 0. `restore` exits with 1 when it
-starts that image ("55000: attempted to delete invisible tuple"), and the directory has no other image.
-
-Cause: PostgresImage checks only files with a checksum. The comparison queries the running server, and not the copied files.
+Former cause: an image checked only files with a checksum, and the comparison queries the running server. `backup` exited with 0,
+and `restore` failed with "55000: attempted to delete invisible tuple".
 """
 
 import os
 
 from support.cluster import Cluster
-from support.known_issues import known_issue
 from support.nodes import get_data_directory, get_metric
 from support.replicas import execute_on_server
 from support.sales_table import PAGE_BYTES
@@ -51,7 +48,6 @@ def count_restored_rows(is_page_zeroed):
             return target.retry_transaction("SELECT count(*) FROM sales")[0][0]
 
 
-@known_issue("backup exited with 0, and restore printed: .*55000")
 def test_restore_has_all_rows():
     assert count_restored_rows(is_page_zeroed=True) == ROW_COUNT
 

@@ -578,6 +578,10 @@ public final class ReplicaAgent {
     }
   }
 
+  public boolean isCertifier(String peerId) {
+    return rebuilder.isCertifier(peerId);
+  }
+
   public Scheduler getScheduler() {
     return reactor;
   }

@@ -22,6 +22,9 @@ public final class ImageConnection implements LinkHandler<ImageRequest.Call, Rep
 
   /** Answers the requests of one connection. */
   public interface Handler {
+    /** Precedes the requests of node {@code peerId}, on the connection's own loop. */
+    default void onOpen(String peerId) {}
+
     /** A failure, thrown or in the result, is sent as a refusal. */
     CompletableFuture<? extends ImageResponse> handleRequest(ImageRequest request);
 
@@ -47,6 +50,7 @@ public final class ImageConnection implements LinkHandler<ImageRequest.Call, Rep
 
   @Override
   public void onOpen(Link<Reply> link) {
+    handler.onOpen(link.getPeerId());
     heartbeats =
         scheduler.scheduleRepeating(
             Reply.HEARTBEAT_INTERVAL,

@@ -470,11 +470,23 @@ public final class PostgresEngine implements Engine {
 
   @Override
   public void close() {
-    CompletableFuture.runAsync(() -> run.close(), context.reactor()).join();
+    // After a failed run, the files are unchecked or can have been replaced.
+    PageRecorder recorder =
+        CompletableFuture.<@Nullable PageRecorder>supplyAsync(
+                () -> {
+                  boolean isRunning = !run.isClosed && run.executor != null;
+                  run.close();
+                  return isRunning ? run.pageRecorder : null;
+                },
+                context.reactor())
+            .join();
     serverThread.shutdownNow();
     scanThread.close();
     scrubThread.close();
     server.close();
+    if (recorder != null && context.isReplica()) {
+      recorder.recordShutdownCheckpoint();
+    }
   }
 
   private TransactionExecutor getExecutor() {

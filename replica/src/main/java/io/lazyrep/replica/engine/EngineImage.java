@@ -19,6 +19,15 @@ public interface EngineImage {
   /** Called once. */
   CompletableFuture<Void> endBaseCopy();
 
+  /**
+   * Follows {@link #endBaseCopy} for a base backup that no other replica confirms. Fails with
+   * {@link EngineCorruptionException} if the engine's own records show that the files have lost
+   * rows.
+   */
+  default CompletableFuture<Void> checkWithoutWitness() {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** Fixes the applied position as that of the image, while apply waits. The last call counts. */
   CompletableFuture<Void> capture();
 

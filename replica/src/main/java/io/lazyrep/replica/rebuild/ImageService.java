@@ -96,10 +96,16 @@ public final class ImageService {
 
   private final class Peer implements ImageConnection.Handler {
     private final Executor readWorker;
+    private volatile String peerId = "";
     private boolean isClosed;
 
     Peer(Executor readWorker) {
       this.readWorker = readWorker;
+    }
+
+    @Override
+    public void onOpen(String nodeId) {
+      peerId = nodeId;
     }
 
     @Override
@@ -132,7 +138,7 @@ public final class ImageService {
       } else if (request instanceof ImageRequest.EndBaseCopy end) {
         return runStep(end.imageId(), ImageSession::endBaseCopy);
       } else if (request instanceof ImageRequest.Capture capture) {
-        return attachSession(capture.imageId()).capture(capture.version());
+        return captureImage(capture);
       } else if (request instanceof ImageRequest.ComputeChecksums compute) {
         return attachSession(compute.imageId()).computeChecksums(compute.plan());
       } else if (request instanceof ImageRequest.CompleteManifest complete) {
@@ -143,6 +149,18 @@ public final class ImageService {
         agent.requestRebuild(RebuildCause.ofOutvotedData(rebuild.reason()));
       }
       return CompletableFuture.completedFuture(new ImageResponse.Done());
+    }
+
+    /**
+     * An uncompared base backup replaces the log, which may be the last copy of rows that this
+     * replica has lost. A replica copies without a comparison only if nothing else is left.
+     */
+    private CompletableFuture<ImageResponse> captureImage(ImageRequest.Capture capture) {
+      if (capture.version() != null || !agent.isCertifier(peerId)) {
+        return attachSession(capture.imageId()).capture(capture.version());
+      }
+      return runStep(capture.imageId(), ImageSession::checkWithoutWitness)
+          .thenCompose(checked -> attachSession(capture.imageId()).capture(null));
     }
 
     /** Closes the image if {@code step} fails, because no copy of it can then be completed. */

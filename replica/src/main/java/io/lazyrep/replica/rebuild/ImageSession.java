@@ -90,6 +90,10 @@ final class ImageSession {
     return baseCopyEnd.thenApply(ignored -> DONE);
   }
 
+  CompletableFuture<ImageResponse> checkWithoutWitness() {
+    return getImage().checkWithoutWitness().thenApply(checked -> DONE);
+  }
+
   CompletableFuture<ImageResponse> capture(@Nullable Long version) {
     // A resumed copy repeats the comparison, which must not move a listed position.
     boolean isListed = completion != null;

@@ -153,6 +153,10 @@ public final class Rebuilder {
         .thenCompose(ignored -> ImageClient.collectOffers(reactor, listSourceIds()));
   }
 
+  public boolean isCertifier(String peerId) {
+    return listNodeIds(Role.CERTIFIER).contains(peerId);
+  }
+
   /** Called when the replica enters service. */
   public void recordRecovery() {
     selector.recordRecovery();

@@ -50,30 +50,61 @@ public record PageInventory(long redoLsn, Map<String, byte[]> pagesByPath) {
     RecordFiles.writeRecord(directory.resolve(FILE_NAME), PageInventory.class, this);
   }
 
+  /** {@code path} is that of a segment. */
+  BitSet getPages(String path) {
+    return BitSet.valueOf(pagesByPath.getOrDefault(path, new byte[0]));
+  }
+
+  /** Returns it with those of {@code zeroPages} that no truncation explains, which are damaged. */
+  PageInventory addLostPages(Map<String, BitSet> zeroPages, LoggedTruncations truncations) {
+    Map<String, byte[]> newPagesByPath = new TreeMap<>(pagesByPath);
+    zeroPages.forEach(
+        (path, candidates) -> {
+          BitSet pages = getPages(path);
+          pages.or(truncations.selectRemainingPages(path, candidates));
+          newPagesByPath.put(path, pages.toByteArray());
+        });
+    return new PageInventory(redoLsn, newPagesByPath);
+  }
+
+  /**
+   * The result of {@link #scanFiles}.
+   *
+   * @param zeroPages by segment, the pages that were listed and now have only zeros. {@code
+   *     inventory} omits them.
+   */
+  record Scan(PageInventory inventory, Map<String, BitSet> zeroPages) {}
+
   /**
    * Returns the inventory for the completed checkpoint at {@code newRedoLsn}. It reads the changed
    * pages at the end of each segment, and at most {@code maxReadCount} of those that are not
    * listed.
    */
-  PageInventory scanFiles(
+  Scan scanFiles(
       Path directory, long newRedoLsn, int pageBytes, int maxReadCount, BooleanSupplier isCancelled)
       throws IOException {
     Path data = directory.resolve(PostgresServer.DATA);
     Map<String, byte[]> newPagesByPath = new TreeMap<>();
+    Map<String, BitSet> zeroPages = new TreeMap<>();
     for (Path file : RelationSizes.listSegmentFiles(data)) {
       if (isCancelled.getAsBoolean()) {
         throw new InterruptedIOException("the engine has stopped");
       }
       String path = data.relativize(file).toString();
-      BitSet pages = BitSet.valueOf(pagesByPath.getOrDefault(path, new byte[0]));
+      BitSet pages = getPages(path);
       try (SegmentPages segment = SegmentPages.open(file, pageBytes)) {
-        pages.andNot(segment.findMissingPages(pages, redoLsn));
+        BitSet missingPages = segment.findMissingPages(pages, redoLsn);
+        pages.andNot(missingPages);
+        BitSet storedPages = missingPages.get(0, segment.getPageCount());
+        if (!storedPages.isEmpty()) {
+          zeroPages.put(path, storedPages);
+        }
         segment.addInitializedPages(pages, maxReadCount);
       }
       if (!pages.isEmpty()) {
         newPagesByPath.put(path, pages.toByteArray());
       }
     }
-    return new PageInventory(newRedoLsn, newPagesByPath);
+    return new Scan(new PageInventory(newRedoLsn, newPagesByPath), zeroPages);
   }
 }

@@ -24,6 +24,8 @@ public final class PageRecorder {
   private static final Logger LOG = LoggerFactory.getLogger(PageRecorder.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
+  private static final Duration MAX_SHUTDOWN_DELAY = Duration.ofSeconds(2);
+
   /** The pages of each segment that the first inventory lists. The start waits for it. */
   private static final int INITIAL_READ_COUNT = 256;
 
@@ -43,8 +45,8 @@ public final class PageRecorder {
   private final DiskQueue serverQueue;
   private final DiskQueue scanQueue;
   private final Path directory;
-  private PageInventory inventory = PageInventory.EMPTY;
-  private int pageBytes;
+  private volatile PageInventory inventory = PageInventory.EMPTY;
+  private volatile int pageBytes;
   private long scannedLsn;
   private volatile boolean isClosed;
 
@@ -85,6 +87,30 @@ public final class PageRecorder {
     isClosed = true;
   }
 
+  /**
+   * Follows {@link #close} and the server's shutdown, and blocks. Without the pages of the last
+   * checkpoint, damage while the server is down could pass for pages that were never used.
+   */
+  public void recordShutdownCheckpoint() {
+    long deadlineNanos = System.nanoTime() + MAX_SHUTDOWN_DELAY.toNanos();
+    try {
+      long redoLsn = ControlFile.readRedoLsn(directory.resolve(PostgresServer.DATA));
+      PageInventory.Scan scan =
+          inventory.scanFiles(
+              directory,
+              redoLsn,
+              pageBytes,
+              Integer.MAX_VALUE,
+              () -> System.nanoTime() - deadlineNanos > 0);
+      // Otherwise the next run reads the WAL for them.
+      if (scan.zeroPages().isEmpty()) {
+        scan.inventory().writeFile(directory);
+      }
+    } catch (IOException failure) {
+      LOG.warn("the page inventory lacks the last checkpoint: {}", failure.toString());
+    }
+  }
+
   private void schedulePoll() {
     if (!isClosed) {
       scheduler.schedule(POLL_INTERVAL, this::pollCheckpoint);
@@ -118,6 +144,7 @@ public final class PageRecorder {
     return scanQueue
         .supply(
             () -> previous.scanFiles(directory, redoLsn, pageBytes, maxReadCount, () -> isClosed))
+        .thenCompose(scan -> keepLostPages(scan, previous.redoLsn()))
         .thenCompose(
             scanned -> {
               inventory = scanned;
@@ -138,6 +165,25 @@ public final class PageRecorder {
                 useConnection(
                     connection -> connection.query(ADVANCE_SLOT, WalFiles.formatLsn(redoLsn))))
         .thenRun(() -> {});
+  }
+
+  /** A damaged page stays listed, so that no backup takes it for one that was never used. */
+  private CompletableFuture<PageInventory> keepLostPages(
+      PageInventory.Scan scan, long previousLsn) {
+    if (scan.zeroPages().isEmpty()) {
+      return CompletableFuture.completedFuture(scan.inventory());
+    }
+    return useConnection(
+            connection -> LoggedTruncations.readWal(connection, scanQueue, directory, previousLsn))
+        .thenApply(truncations -> scan.inventory().addLostPages(scan.zeroPages(), truncations))
+        .exceptionally(
+            failure -> {
+              LOG.warn(
+                  "the pages of zeros in {} count as unused: {}",
+                  scan.zeroPages().keySet(),
+                  failure.toString());
+              return scan.inventory();
+            });
   }
 
   private CompletableFuture<Void> changeFile(DiskQueue.Action change) {

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -100,6 +101,9 @@ final class PageVerifier {
 
   private final byte[] zeroPage;
   private final Map<RelationFile, BitSet> zeroPageNumbers = new HashMap<>();
+
+  /** The pages of zeros of which the server has no other content either. */
+  private final Map<RelationFile, BitSet> uninitializedPageNumbers = new ConcurrentHashMap<>();
 
   private PageVerifier(BackendConnection connection, Path directory, long startLsn, Row format) {
     this.connection = connection;
@@ -198,10 +202,65 @@ final class PageVerifier {
       RelationFile file, BitSet pageNumbers, DiskQueue disk) {
     return findUninitializedPages(file, pageNumbers)
         .thenCompose(
-            uninitialized ->
-                uninitialized.isEmpty()
-                    ? CompletableFuture.completedFuture(null)
-                    : checkIndex(file, uninitialized, disk));
+            uninitialized -> {
+              if (uninitialized.isEmpty()) {
+                return CompletableFuture.completedFuture(null);
+              }
+              uninitializedPageNumbers.put(file, uninitialized);
+              return checkIndex(file, uninitialized, disk);
+            });
+  }
+
+  /**
+   * Follows {@link #checkZeroPages}. Fails with {@link EngineCorruptionException} if the {@link
+   * PageInventory} lists a page of zeros, and no truncation has removed it since.
+   */
+  CompletableFuture<Void> checkListedPages(DiskQueue disk) {
+    return disk.supply(() -> PageInventory.readFile(directory).orElse(PageInventory.EMPTY))
+        .thenCompose(
+            inventory ->
+                disk.supply(() -> findListedZeroPages(inventory))
+                    .thenCompose(
+                        zeroPages ->
+                            zeroPages.isEmpty()
+                                ? CompletableFuture.completedFuture(null)
+                                : LoggedTruncations.readWal(
+                                        connection, disk, directory, inventory.redoLsn())
+                                    .thenAccept(
+                                        truncations ->
+                                            requireTruncations(zeroPages, truncations))));
+  }
+
+  /** The server can have initialized a page since the image has read it. */
+  private Map<String, BitSet> findListedZeroPages(PageInventory inventory) throws IOException {
+    Map<String, BitSet> pagesBySegment = new HashMap<>();
+    for (Map.Entry<RelationFile, BitSet> entry : uninitializedPageNumbers.entrySet()) {
+      String path = entry.getKey().path();
+      for (int first = 0; first < entry.getValue().length(); first += (int) segmentPages) {
+        String segmentPath = first == 0 ? path : path + "." + first / segmentPages;
+        BitSet pages = inventory.getPages(segmentPath);
+        pages.and(entry.getValue().get(first, first + (int) segmentPages));
+        for (int index : pages.stream().toArray()) {
+          pages.set(index, Arrays.equals(readStoredPage(path, (long) first + index), zeroPage));
+        }
+        if (!pages.isEmpty()) {
+          pagesBySegment.put(segmentPath, pages);
+        }
+      }
+    }
+    return pagesBySegment;
+  }
+
+  private static void requireTruncations(
+      Map<String, BitSet> zeroPages, LoggedTruncations truncations) {
+    zeroPages.forEach(
+        (path, pages) -> {
+          int index = truncations.selectRemainingPages(path, pages).nextSetBit(0);
+          if (index >= 0) {
+            throw new EngineCorruptionException(
+                "block %d of file %s had content, and has only zeros".formatted(index, path));
+          }
+        });
   }
 
   /** Returns those of {@code pageNumbers} that the server has not logged either. */

@@ -39,6 +39,7 @@ public final class PostgresImage implements EngineImage {
 
   private List<ImageFile> baseFiles = List.of();
   private @Nullable PageVerifier pages;
+  private @Nullable CommitStatusVerifier commitStatuses;
 
   private PostgresImage(
       Path directory, DiskQueue disk, BackendConnection connection, ImageWal wal) {
@@ -77,7 +78,12 @@ public final class PostgresImage implements EngineImage {
   }
 
   private CompletableFuture<EngineImage> startBackup() {
-    return queryLsn("pg_backup_start('lazyrep', fast => true)")
+    return CommitStatusVerifier.open(connection)
+        .thenCompose(
+            verifier -> {
+              commitStatuses = verifier;
+              return queryLsn("pg_backup_start('lazyrep', fast => true)");
+            })
         .thenCompose(
             lsn -> {
               wal.setStartLsn(lsn);
@@ -112,6 +118,7 @@ public final class PostgresImage implements EngineImage {
     return verifier
         .checkCachedPages(disk)
         .thenCompose(checked -> verifier.checkZeroPages(disk))
+        .thenCompose(checked -> Objects.requireNonNull(commitStatuses).checkStatuses())
         .thenCompose(
             checked ->
                 disk.perform(
@@ -126,6 +133,11 @@ public final class PostgresImage implements EngineImage {
                 memoryFiles.put(
                     DATA + "backup_label",
                     result.getOnlyRow().getString(0).getBytes(StandardCharsets.UTF_8)));
+  }
+
+  @Override
+  public CompletableFuture<Void> checkWithoutWitness() {
+    return Objects.requireNonNull(pages).checkListedPages(disk);
   }
 
   @Override
@@ -167,6 +179,7 @@ public final class PostgresImage implements EngineImage {
       return wal.readSegment(path, offset, length);
     }
     byte[] bytes = Objects.requireNonNull(pages).readRange(path, offset, length);
+    Objects.requireNonNull(commitStatuses).recordRange(path, offset, bytes);
     return bytes.length == length ? bytes : Arrays.copyOf(bytes, length);
   }
 

@@ -23,9 +23,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rebuilds the indexes of a restored base backup. If a disk of its source has lost a write, the
- * backup has an older index page with a valid checksum. index-builds.sql selects the settings, and
- * keeps an intact index whose keys depend on the time zone.
+ * Rebuilds the indexes of a restored base backup, and empties its visibility maps. If a disk of its
+ * source has lost a write, the backup has an older page with a valid checksum. index-builds.sql
+ * selects the settings, and keeps an intact index whose keys depend on the time zone.
  */
 public final class RestoredIndexes {
   private static final Logger LOG = LoggerFactory.getLogger(RestoredIndexes.class);
@@ -42,6 +42,12 @@ public final class RestoredIndexes {
       WHERE relkind = 'i' AND relpersistence <> 't' AND indisvalid AND (indrelid < '16384') = $1::bool
         AND NOT lazyrep_internal.is_pending_index(indexrelid)
       ORDER BY pg_relation_size(indrelid::regclass) DESC""";
+
+  /** Each call releases its lock. VACUUM fills the maps again. */
+  private static final String TRUNCATE_VISIBILITY_MAPS =
+      """
+      SELECT count(lazyrep_internal.truncate_visibility_map(oid::regclass)) FROM pg_class
+      WHERE relkind IN ('r', 'm', 't') AND relpersistence = 'p'""";
 
   private final Connector connector;
 
@@ -70,7 +76,8 @@ public final class RestoredIndexes {
   private CompletableFuture<?> rebuildAll() {
     LOG.info("rebuilding the indexes of the restored backup");
     int connectionCount = Math.min(MAX_CONNECTIONS, Runtime.getRuntime().availableProcessors());
-    return rebuildTables(true, 1)
+    return useConnection(connection -> connection.executeScript(TRUNCATE_VISIBILITY_MAPS))
+        .thenCompose(truncated -> rebuildTables(true, 1))
         .thenCompose(rebuilt -> rebuildTables(false, connectionCount))
         .thenCompose(
             rebuilt -> useConnection(connection -> connection.executeScript("CHECKPOINT")));

@@ -32,6 +32,10 @@ final class SegmentPages implements AutoCloseable {
     }
   }
 
+  int getPageCount() {
+    return pageCount;
+  }
+
   /**
    * Returns those of {@code expectedPages} that are missing or have only zeros.
    *

@@ -40,7 +40,7 @@ public final class TruncationCheck {
   /** The server flushes the record of a truncation before it shortens the file. */
   private static final String READ_FLUSH_LSN = "SELECT (pg_current_wal_flush_lsn() - '0/0')::int8";
 
-  private static final List<String> TRUNCATION_RECORDS = List.of("--rmgr=Storage");
+  static final List<String> TRUNCATION_RECORDS = List.of("--rmgr=Storage");
 
   /** A rewrite logs its pages as full-page images. */
   private static final List<String> PAGE_RECORDS =
@@ -51,7 +51,7 @@ public final class TruncationCheck {
       Pattern.compile("blkref #\\d+: rel \\d+/(\\d+/\\d+) blk (\\d+)");
 
   /** The lowest flag stands for the main fork. */
-  private static final Pattern TRUNCATION =
+  static final Pattern TRUNCATION =
       Pattern.compile("desc: TRUNCATE base/(\\d+/\\d+) to (\\d+) blocks flags [1357]");
 
   /** {@code pages} are expected until {@link #keepMissingPages}, and missing after it. */

@@ -26,6 +26,7 @@ public final class SchemaInstaller {
           "secret.sql",
           "images.sql",
           "scan.sql",
+          "visibility-maps.sql",
           "collations.sql",
           "capture.sql",
           "roles.sql",

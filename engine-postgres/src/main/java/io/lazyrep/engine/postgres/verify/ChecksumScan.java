@@ -116,7 +116,9 @@ final class ChecksumScan {
                 firstPage,
                 stepEnd),
             holdsLock ? LOCKED_SAVEPOINT : ScanStep.SAVEPOINT,
-            stepPages > 1)
+            stepPages > 1,
+            false,
+            new ScanStep.PageRange(firstPage, stepEnd))
         .thenAccept(step -> addStep(step, stepEnd))
         .exceptionally(
             failure -> {

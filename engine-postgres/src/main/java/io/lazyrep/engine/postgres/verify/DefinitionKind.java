@@ -65,6 +65,9 @@ enum DefinitionKind {
       SELECT 'options', concat(ROW(seqtypid::regtype, seqstart, seqincrement, seqmin, seqmax, seqcache, seqcycle))
       FROM pg_sequence WHERE seqrelid = $1::oid
       UNION ALL
+      SELECT 'lost counter', '' FROM pg_class c WHERE oid = $1::oid AND relkind = 'S' AND NOT EXISTS (
+        SELECT FROM lazyrep_internal.sequences WHERE sequence_id = c.oid AND filenode = relfilenode)
+      UNION ALL
       SELECT 'options', concat(ROW(refobjid::regclass, attname))
       FROM pg_depend JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
       WHERE classid = 'pg_class'::regclass AND objid = $1::oid AND refclassid = classid AND deptype = 'a'

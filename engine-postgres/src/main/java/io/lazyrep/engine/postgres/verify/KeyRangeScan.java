@@ -131,7 +131,13 @@ final class KeyRangeScan {
     return rangeRows > 1 && isOverdue.getAsBoolean()
         ? CompletableFuture.failedFuture(new TimeoutException())
         : ScanStep.runQuery(
-            connection, key.table(), query, ScanStep.SAVEPOINT, rowCount > 1, allowsIndexOnlyScan);
+            connection,
+            key.table(),
+            query,
+            ScanStep.SAVEPOINT,
+            rowCount > 1,
+            allowsIndexOnlyScan,
+            ScanStep.PageRange.NONE);
   }
 
   private static <T extends @Nullable Object> CompletableFuture<T> replaceAfterTimeout(

@@ -8,6 +8,8 @@ import io.lazyrep.engine.postgres.connection.Row;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The result of one short query on a table. The table's lock is released after each, so that DDL,
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param sizeBytes includes the table's TOAST data
  */
 record ScanStep(@Nullable String value, boolean wasFast, long pageCount, long sizeBytes) {
+  private static final Logger LOG = LoggerFactory.getLogger(ScanStep.class);
+
   /** The savepoint that the connection's transaction must have. */
   static final String SAVEPOINT = "checksum";
 
@@ -37,7 +41,8 @@ record ScanStep(@Nullable String value, boolean wasFast, long pageCount, long si
         pg_relation_size($2::regclass) / int8in(textout(current_setting('block_size'))),
         pg_table_size($2::regclass),
         EXISTS (SELECT FROM pg_class c WHERE c.oid = $1::oid AND c.oid = $2::regclass::oid
-          AND c.relfilenode = pg_relation_filenode(c.oid::regclass))
+          AND c.relfilenode = pg_relation_filenode(c.oid::regclass)),
+        lazyrep_internal.repair_visibility_map($1::oid::regclass, $4::int8, $5::int8)
       FROM lazyrep_internal.scan_table($1::oid, $3::text)
       """;
 
@@ -46,26 +51,26 @@ record ScanStep(@Nullable String value, boolean wasFast, long pageCount, long si
     private static final long serialVersionUID = 1;
   }
 
+  /** Pages from {@code first} to before {@code end}. */
+  record PageRange(long first, long end) {
+    static final PageRange NONE = new PageRange(0, 0);
+  }
+
   /**
    * Evaluates {@code query}, which returns at most one text, and rolls back to {@code savepoint}.
+   *
+   * @param allowsIndexOnlyScan such a scan also returns rows that the heap has lost, so no checksum
+   *     may allow one
+   * @param readPages those that the query reads in order, whose visibility bits are then checked
    */
   static CompletableFuture<ScanStep> runQuery(
       BackendConnection connection,
       Table table,
       String query,
       String savepoint,
-      boolean hasTimeout) {
-    return runQuery(connection, table, query, savepoint, hasTimeout, false);
-  }
-
-  /** An index-only scan also returns rows that the heap has lost, so no checksum may allow one. */
-  static CompletableFuture<ScanStep> runQuery(
-      BackendConnection connection,
-      Table table,
-      String query,
-      String savepoint,
       boolean hasTimeout,
-      boolean allowsIndexOnlyScan) {
+      boolean allowsIndexOnlyScan,
+      PageRange readPages) {
     // A timeout can also fail the previous rollback.
     connection.executeScript(
         "ROLLBACK TO %s; SET LOCAL enable_indexonlyscan = %b; SET LOCAL lock_timeout = %d; SET LOCAL statement_timeout = %d"
@@ -75,15 +80,17 @@ record ScanStep(@Nullable String value, boolean wasFast, long pageCount, long si
             RUN_STEP,
             table.oid(),
             table.name().toSql(),
-            "SELECT NULL::tid, NULL::xid, textsend((" + query + "))");
+            "SELECT NULL::tid, NULL::xid, textsend((" + query + "))",
+            readPages.first(),
+            readPages.end());
     connection.sync();
     connection.executeScript("ROLLBACK TO " + savepoint);
-    return rows.thenApply(result -> parseRow(result.getOnlyRow()));
+    return rows.thenApply(result -> parseRow(table, result.getOnlyRow()));
   }
 
   /** Reads only the size of {@code table}, and waits for its lock. */
   static CompletableFuture<ScanStep> measureTable(BackendConnection connection, Table table) {
-    return runQuery(connection, table, "SELECT ''", SAVEPOINT, false)
+    return runQuery(connection, table, "SELECT ''", SAVEPOINT, false, false, PageRange.NONE)
         .exceptionallyCompose(
             failure ->
                 isTimeout(failure)
@@ -105,7 +112,12 @@ record ScanStep(@Nullable String value, boolean wasFast, long pageCount, long si
         || String.valueOf(failure.getMessage()).contains("invalid memory alloc request size");
   }
 
-  private static ScanStep parseRow(Row row) {
+  private static ScanStep parseRow(Table table, Row row) {
+    if (row.getBoolean(5)) {
+      LOG.error(
+          "the visibility map of table {} was wrong and has been emptied; check this replica's disk",
+          table.name());
+    }
     if (!row.getBoolean(4)) {
       throw new UnreadableTableException();
     }

@@ -113,6 +113,15 @@ BEGIN
   WHERE sequence_id = sequence AND filenode = pg_relation_filenode(sequence);
   IF NOT FOUND THEN
     PERFORM lazyrep_internal.is_shared(sequence);
+    -- Its own storage would repeat the values that other replicas have drawn.
+    IF current_setting('lazyrep_internal.is_agent', true) = 'on' AND EXISTS (
+      SELECT FROM pg_class c WHERE oid = sequence AND relpersistence = 'p'
+        AND relnamespace IN (SELECT oid FROM lazyrep_internal.user_schemas)
+        AND NOT lazyrep_internal.is_own_row(c.tableoid, c.ctid, c.xmin))
+    THEN
+      RAISE data_corrupted USING MESSAGE = format('this replica has lost the counter of sequence %s', sequence),
+        HINT = 'Run lazyrep verify.';
+    END IF;
   ELSIF is_altered AND lazyrep_internal.is_detached(sequence) THEN
     RETURN NULL;
   END IF;
