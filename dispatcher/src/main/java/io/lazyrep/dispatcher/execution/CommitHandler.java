@@ -8,6 +8,7 @@ import io.lazyrep.core.execution.Outcome;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.TransactionId;
+import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.dispatcher.commit.Certification;
 import io.lazyrep.dispatcher.commit.HomeSubmission;
 import io.lazyrep.dispatcher.commit.LocalCommit;
@@ -22,6 +23,7 @@ import io.lazyrep.dispatcher.routing.Attempt;
 import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
+import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ final class CommitHandler implements HomeSubmission.Listener, LocalCommit.Listen
   private final Repeatability repeatability;
   private final ExecutionStateMachine machine;
   private Cancellable writesetMemory = () -> {};
+  private Cancellable barrierWait = () -> {};
 
   CommitHandler(BatchExecution execution) {
     this.execution = execution;
@@ -82,23 +85,53 @@ final class CommitHandler implements HomeSubmission.Listener, LocalCommit.Listen
     if (!transaction.isAdmitted()) {
       machine.transitionTo(state);
     }
-    preconditions.awaitAdmission(
-        () -> {
-          Submission certification =
-              source.isUnderLease() && finished.writeset() != null
-                  ? new HomeSubmission(
-                      cluster, cluster.leases(), session, source, revealedId, finished, this)
-                  : new Certification(
-                      cluster,
-                      session,
-                      source,
-                      revealedId,
-                      finished,
-                      !preconditions.hasPossibleWaiters(),
-                      this);
-          machine.transitionTo(new Certifying(state, certification));
-          certification.submit();
-        });
+    preconditions.awaitAdmission(() -> awaitGrants(state));
+  }
+
+  /** A long run can have outlasted a drain, or a whole lease, that this loop has missed. */
+  private void awaitGrants(Finished state) {
+    if (state.attempt().isUnderLease() || !execution.lease.mayRunHaveMissedGrant()) {
+      submit(state);
+      return;
+    }
+    if (machine.getState() != state) {
+      machine.transitionTo(state);
+    }
+    barrierWait =
+        cluster
+            .barriers()
+            .awaitWithin(
+                Duration.ofNanos(cluster.timeouts().startNanos()),
+                session.getGuard().wrapCallback(() -> submit(state)),
+                session.getGuard().wrapCallback(() -> execution.fail(ClusterErrors.NO_QUORUM)));
+  }
+
+  private void submit(Finished state) {
+    Attempt source = state.attempt();
+    Outcome.Finished finished = state.getOutcome();
+    Writeset writeset = finished.writeset();
+    String voidedTable =
+        writeset == null ? null : execution.lease.findVoidedTable(source, writeset);
+    if (voidedTable != null) {
+      execution.lease.recordLeasedVerdict(voidedTable);
+      moveHome(0, ClusterErrors.LOCKS_DRAINED);
+      return;
+    }
+    TransactionId revealedId = transaction.getRevealedId();
+    Submission certification =
+        source.isUnderLease() && writeset != null
+            ? new HomeSubmission(
+                cluster, cluster.leases(), session, source, revealedId, finished, this)
+            : new Certification(
+                cluster,
+                session,
+                source,
+                revealedId,
+                finished,
+                !preconditions.hasPossibleWaiters(),
+                this);
+    machine.transitionTo(new Certifying(state, certification));
+    certification.submit();
   }
 
   private boolean tryMoveHome(long requiredVersion) {
@@ -219,7 +252,9 @@ final class CommitHandler implements HomeSubmission.Listener, LocalCommit.Listen
     execution.replies.onLockCall(source, call);
   }
 
+  /** Also ends the wait that precedes its submission. */
   void releaseWritesetMemory() {
+    barrierWait.cancel();
     writesetMemory.cancel();
   }
 

@@ -72,6 +72,7 @@ sealed interface ExecutionState {
         case COMMITTING_LOCALLY -> previous == RUNNING || previous == CERTIFYING;
         case SUSPENDED ->
             previous == RUNNING
+                || previous == FINISHED
                 || previous == COMMITTING_LOCALLY
                 || previous == CERTIFYING
                 || previous == STARTING

@@ -16,6 +16,8 @@ import io.lazyrep.dispatcher.transaction.ClusterAccess;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -43,6 +45,14 @@ final class HeldLocks implements LeaseTracker.Holder {
   private TableSet runTables = TableSet.NONE;
 
   private @Nullable ReplicaConnection runReplica;
+  private boolean isRunning;
+
+  /**
+   * The tables that each home was granted while its attempt could hold their locks. That attempt
+   * must not commit them elsewhere, also if the lease has ended again.
+   */
+  private Map<String, TableSet> grantedTablesByHome = Map.of();
+
   private @Nullable SqlError lossError;
   private boolean isIdle;
 
@@ -73,6 +83,29 @@ final class HeldLocks implements LeaseTracker.Holder {
   /** Whether a barrier must precede its commit, which the certifier checks only for conflicts. */
   boolean mayHaveMissedGrant() {
     return mayHoldLocks() && leases.mayHaveMissedGrant(heldTables);
+  }
+
+  /** As {@link #mayHaveMissedGrant}, at the end of a run that has finished the transaction. */
+  boolean mayRunHaveMissedGrant() {
+    return !runTables.isEmpty() && leases.mayHaveMissedGrant(runTables);
+  }
+
+  /**
+   * Returns the tables in which a grant to another replica has voided the locks of {@code source}.
+   */
+  TableSet findVoidedTables(Attempt source) {
+    TableSet tables = TableSet.NONE;
+    for (Map.Entry<String, TableSet> entry : grantedTablesByHome.entrySet()) {
+      if (!entry.getKey().equals(source.getReplica().getId())) {
+        tables = tables.union(entry.getValue());
+      }
+    }
+    return tables;
+  }
+
+  /** Precedes a new attempt, which takes all its locks again. */
+  void forgetGrants() {
+    grantedTablesByHome = Map.of();
   }
 
   /** Whether a drain of {@code tables} waits for it. A read lock's drain waits only for writers. */
@@ -127,13 +160,20 @@ final class HeldLocks implements LeaseTracker.Holder {
 
   void recordRun(ReplicaConnection replica, TableSet lockedTables) {
     runReplica = replica;
-    runTables = lockedTables;
-    if (!lockedTables.isEmpty()) {
+    isRunning = true;
+    updateRun(lockedTables);
+  }
+
+  /** A speculation can run before its batch is planned. */
+  void updateRun(TableSet lockedTables) {
+    if (isRunning && !lockedTables.isEmpty()) {
+      runTables = lockedTables;
       leases.addHolder(this);
     }
   }
 
   void recordEndOfRun() {
+    isRunning = false;
     runTables = TableSet.NONE;
   }
 
@@ -146,10 +186,6 @@ final class HeldLocks implements LeaseTracker.Holder {
     if (transaction.hasStarted() && !transaction.hasLostAttempt()) {
       heldTables = transaction.hasEffects() ? plan.lockedTables() : TableSet.NONE;
     }
-    if (mayHoldLocks()) {
-      // A speculation can run before its batch is planned.
-      leases.addHolder(this);
-    }
   }
 
   /** Records the loss if {@code source} is the attempt whose locks the client relies on. */
@@ -159,7 +195,7 @@ final class HeldLocks implements LeaseTracker.Holder {
     }
   }
 
-  /** Follows a commit that a lease of {@code table} has overtaken, unnoticed by this loop. */
+  /** Follows a commit that a lease of {@code table} has overtaken. */
   void recordLeasedVerdict(String table) {
     if (transaction.wasIdleAfterWrite() && heldTables.contains(table)) {
       recordLoss(ClusterErrors.LOCKS_DRAINED);
@@ -258,6 +294,15 @@ final class HeldLocks implements LeaseTracker.Holder {
 
   @Override
   public void onGrant(LeaseGrant grant) {
+    TableSet overlap =
+        grant.tables().filter(table -> heldTables.union(runTables).overlaps(TableSet.of(table)));
+    if (!overlap.isEmpty()
+        && !InjectedFault.SKIP_FOREIGN_LOCK_CHECK.isEnabled()
+        // The dispatcher would refuse that writeset in the place of the certifier.
+        && !InjectedFault.ACCEPT_FOREIGN_WRITESET.isEnabled()) {
+      grantedTablesByHome = new HashMap<>(grantedTablesByHome);
+      grantedTablesByHome.merge(grant.homeId(), overlap, TableSet::union);
+    }
     if (mayHoldLocks() && !transaction.awaitsReplay() && !transaction.getAttempt().isUnderLease()) {
       checkForeignLease(grant.homeId(), grant.tables());
     }

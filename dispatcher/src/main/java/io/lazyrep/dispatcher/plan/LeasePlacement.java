@@ -11,6 +11,8 @@ import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.core.runtime.InjectedFault;
 import io.lazyrep.core.writeset.Definitions;
 import io.lazyrep.core.writeset.ReadLocks;
+import io.lazyrep.core.writeset.TableAccess;
+import io.lazyrep.core.writeset.Writeset;
 import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.model.ClusterErrors;
 import io.lazyrep.dispatcher.routing.Attempt;
@@ -105,6 +107,9 @@ public final class LeasePlacement implements HomePlacement {
     Requirement requirement = findRequirement(batch, finish, options);
     if (requirement == Requirement.NONE) {
       locks.cancelMove();
+      if (!transaction.hasStarted()) {
+        locks.updateRun(current.lockedTables());
+      }
     }
     return requirement;
   }
@@ -206,7 +211,8 @@ public final class LeasePlacement implements HomePlacement {
    * SQL unless all tables are leased, and then does not report it.
    */
   public boolean takesExplicitLocks() {
-    return locksExplicitly || (mayCallRoutine && current.isOpaque() && getLeasedTables().isAll());
+    return !current.lockedTables().isEmpty()
+        && (locksExplicitly || (mayCallRoutine && current.isOpaque() && getLeasedTables().isAll()));
   }
 
   @Override
@@ -265,6 +271,9 @@ public final class LeasePlacement implements HomePlacement {
   @Override
   public @Nullable HomeRequest prepareRun(ReplicaConnection replica, boolean isReplay) {
     BatchPlan whole = earlier.merge(current);
+    if (isReplay) {
+      locks.forgetGrants();
+    }
     locks.recordRun(replica, whole.lockedTables());
     if (!needsHome()) {
       return null;
@@ -317,6 +326,9 @@ public final class LeasePlacement implements HomePlacement {
   @Override
   public void recordDiscardedRun() {
     locks.recordEndOfRun();
+    if (!transaction.hasStarted()) {
+      locks.forgetGrants();
+    }
     // Its own statement may have stalled the home, and would depose each successor too.
     if (need == Need.PRECAUTION && !transaction.hasStarted() && leases.findVerifiedHome() == null) {
       need = Need.NONE;
@@ -380,6 +392,9 @@ public final class LeasePlacement implements HomePlacement {
 
   /** Whether {@code source} may have locked a leased table elsewhere, which excludes nobody. */
   public boolean hasLockedAway(Attempt source, Outcome.Open outcome) {
+    if (outcome.hasEffects() && locks.findVoidedTables(source).overlaps(current.lockedTables())) {
+      return true;
+    }
     return outcome.hasEffects()
         && !source.isUnderLease()
         && !source.getReplica().getId().equals(leases.getHomeId())
@@ -406,7 +421,27 @@ public final class LeasePlacement implements HomePlacement {
     locks.recordAbort(source, error);
   }
 
-  /** Follows the certifier's refusal of its writeset, because {@code table} is leased. */
+  /** Whether a barrier must precede the submission of a writeset from outside the lease. */
+  public boolean mayRunHaveMissedGrant() {
+    return locks.mayRunHaveMissedGrant();
+  }
+
+  /**
+   * Returns a table of {@code writeset} that was granted to another replica while {@code source}
+   * had its locks, or null. The certifier refuses that only while the lease lasts.
+   */
+  public @Nullable String findVoidedTable(Attempt source, Writeset writeset) {
+    TableSet voidedTables = locks.findVoidedTables(source);
+    return voidedTables.isEmpty()
+        ? null
+        : writeset.tables().stream()
+            .map(TableAccess::table)
+            .filter(voidedTables::contains)
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** Follows the refusal of its writeset, because {@code table} is leased. */
   public void recordLeasedVerdict(String table) {
     locks.recordLeasedVerdict(table);
   }
