@@ -35,7 +35,8 @@ The hypervisor stole 2.4 and 1.3 cores from the void runs. The gain is 14% by th
 |---|---|
 | Repeat the earlier statements and compare their output | The former rule. Equal output proves nothing about other rows and columns. |
 | Import all snapshots before each schema change | Exact, because the native locks then decide. But the applier would wait for clients, whose reserved backends can wait for the pool. Not built. |
-| **Abort if the analysis of an earlier statement is outdated** | Chosen. It needs no new state. It also aborts for global changes that lock nothing. |
+| Abort if the analysis of an earlier statement is outdated | It needs no new state, but `COMMENT` and `CREATE ROLE` then aborted readers. It remains for writes, whose repetition must mean the same. |
+| **Abort if the applier has locked a relation of an earlier read exclusively** | Chosen. It costs one query for each schema change. |
 | **Import all snapshots before a concurrent build** | Chosen. There only the build waits, and no transaction is aborted. Sharing pauses meanwhile, which by the table above costs about 14%. |
 
 ## The generative test

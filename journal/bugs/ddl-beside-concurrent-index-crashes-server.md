@@ -19,7 +19,12 @@ within a second. `UPDATE`, `REINDEX CONCURRENTLY` and `DROP INDEX` in a row do t
 | `renumber_index` formatted the index's name before it waited for the table. | It checks the index after the lock. If the table itself was dropped or renamed, the attempt is repeated. |
 | `drop_pending_indexes` formatted an id from its snapshot, and ignored the syntax error after a renumbering. By reasoning, it could also drop an index that `REINDEX CONCURRENTLY` had just made the real one. | It drops the name that the snapshot has, and fails with `40001` if the index has survived under another. |
 | A change whose commit had lost its index five times reported the internal `55000`. | It gets `40001`. |
+| The applier changes the catalog row of a table without its lock, when it publishes or withdraws an index. A client's DDL or a `REINDEX` got `XX000 tuple concurrently updated`, 3 times in 2 minutes. | That error now aborts the transaction with `40001`, or starts the build again. |
+| A rewrite beside `REINDEX CONCURRENTLY` got `0A000` or `XX000`, 8 times in 24 for the model that retested the fix. By reasoning, it makes the unfinished index valid, and the trial drops it. | If the build of a concurrent `REINDEX` has ended during the transaction, a refusal by the trial or an internal error of DDL becomes `40001`. |
+| A step or the commit of a change used an index that was dropped or renumbered after its snapshot, and got `42P01` or `XX000`. | The change starts again. |
+
+The last three rows classify errors, and do not prevent the races. Nothing is committed in any of them.
 
 **Cost.** One page read for each renumbered index. `pg_statio_user_indexes` counts it.
 
-**Test.** `schema_changes/test_ddl_beside_concurrent_index_crashes_server.py`
+**Test.** `schema_changes/test_ddl_beside_concurrent_index_crashes_server.py` and `test_type_change_beside_reindex_is_refused.py`

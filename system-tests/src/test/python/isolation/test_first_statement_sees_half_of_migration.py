@@ -19,7 +19,8 @@ LIST_WAITERS = "SELECT pid FROM pg_locks WHERE NOT granted"
 
 
 @pytest.mark.cluster(dispatchers=1)
-@pytest.mark.parametrize("sql", [QUERY, f"BEGIN; {QUERY} LIMIT 9"], ids=["analyzed", "new_in_block"])
+@pytest.mark.parametrize("sql", [QUERY, f"{QUERY} LIMIT 9", f"BEGIN; {QUERY} OFFSET 0"],
+                         ids=["analyzed", "new", "new_in_block"])
 @pytest.mark.parametrize("migration, expected", [
     ("ALTER TABLE seats ADD fee int; UPDATE seats SET fee = 2", [(1, 2)]),
     # The control keeps its snapshot, so it has not been repeated.

@@ -51,11 +51,11 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
   /** The cleanup waits for open transactions, which the client need not do. */
   private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(1);
 
-  /** The error of a replica that no longer has the pending index. */
-  private static final String INDEX_LOST_STATE = "55000";
+  /** The errors of a commit whose pending index was dropped before or after its snapshot. */
+  private static final Set<String> INDEX_LOST_STATES = Set.of("55000", "42P01", "XX000");
 
   private static final Set<String> RETRYABLE_STATES =
-      Set.of(SqlError.SERIALIZATION_FAILURE, SqlError.CANNOT_CONNECT_NOW, INDEX_LOST_STATE);
+      Set.of(SqlError.SERIALIZATION_FAILURE, SqlError.CANNOT_CONNECT_NOW);
 
   private final ClusterAccess cluster;
   private final SessionContext session;
@@ -275,9 +275,10 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
         () -> {
           if (sqlState.equals(SqlError.TRANSACTION_RESOLUTION_UNKNOWN)) {
             report(new IndexChangeStatus.Failed(error));
-          } else if (RETRYABLE_STATES.contains(sqlState) && attemptCount < MAX_ATTEMPT_COUNT) {
+          } else if ((RETRYABLE_STATES.contains(sqlState) || INDEX_LOST_STATES.contains(sqlState))
+              && attemptCount < MAX_ATTEMPT_COUNT) {
             repeatAttempt(sqlState);
-          } else if (sqlState.equals(INDEX_LOST_STATE)) {
+          } else if (INDEX_LOST_STATES.contains(sqlState)) {
             fail(
                 ClusterErrors.createConflict(
                     "repeated interruptions of the index change", error.message()));
@@ -291,7 +292,7 @@ public final class IndexChangeCoordinator implements Cancellable, ResultListener
   private void repeatAttempt(String sqlState) {
     if (isCancelled) {
       fail(ClusterErrors.CANCELED);
-    } else if (sqlState.equals(INDEX_LOST_STATE)) {
+    } else if (INDEX_LOST_STATES.contains(sqlState)) {
       cleanUp(
           () -> {
             if (isCancelled) {

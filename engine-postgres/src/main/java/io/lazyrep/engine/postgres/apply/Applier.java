@@ -39,6 +39,11 @@ import org.jspecify.annotations.Nullable;
  * one after another.
  */
 public final class Applier {
+  private static final String TRIAL_MISMATCH =
+      "repeating the schema change gives another schema, so it cannot be replicated";
+  private static final String TRIAL_FAILURE_PREFIX =
+      "the schema change cannot be repeated on other replicas: ";
+
   private record StoredState(
       LogPosition position, ParallelBatch.@Nullable Incomplete incompleteBatch) {}
 
@@ -619,13 +624,18 @@ public final class Applier {
             });
   }
 
+  /** Whether {@code error} refuses a schema change because its trial has failed or differed. */
+  public static boolean isTrialRefusal(SqlError error) {
+    return error.message().equals(TRIAL_MISMATCH)
+        || error.message().startsWith(TRIAL_FAILURE_PREFIX);
+  }
+
   private static Optional<SqlError> compareSchemas(SchemaHash hash, SchemaHash expectedHash) {
     return hash.equals(expectedHash)
         ? Optional.empty()
         : Optional.of(
             SqlError.ofUnsupported(
-                "repeating the schema change gives another schema, so it cannot be replicated",
-                "Use plain DDL statements, without constants such as 'now'."));
+                TRIAL_MISMATCH, "Use plain DDL statements, without constants such as 'now'."));
   }
 
   private SqlError convertTrialFailure(Throwable failure, long snapshotVersion) {
@@ -633,6 +643,7 @@ public final class Applier {
     String message = String.valueOf(cause.getMessage());
     if (cause instanceof PostgresException error
         && (error.isConnectionFailure()
+            || error.isCatalogConflict()
             || error.getSqlState().startsWith("40")
             || (error.getSqlState().matches("2[23]...|P0002")
                 && position.version() > snapshotVersion))) {
@@ -646,7 +657,7 @@ public final class Applier {
       return ExecutionErrors.convertFailure(error);
     }
     return SqlError.ofUnsupported(
-        "the schema change cannot be repeated on other replicas: " + message,
+        TRIAL_FAILURE_PREFIX + message,
         "Use DDL that does not depend on temporary objects or session variables.");
   }
 

@@ -6,6 +6,7 @@ import io.lazyrep.engine.postgres.catalog.TableName;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Row;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -24,7 +25,7 @@ public final class ExclusiveLockHistory {
       WHERE pid = lazyrep_pg_backend_pid() AND locktype = 'relation' AND mode = 'AccessExclusiveLock'
       """;
 
-  /** By {@link Definitions#hashName} of the qualified and of the unqualified name. */
+  /** By {@link Definitions#hashName}, as in {@code Analysis.definitions}. */
   private final Long2LongOpenHashMap versionsByName = new Long2LongOpenHashMap();
 
   private long latestVersion;
@@ -44,9 +45,9 @@ public final class ExclusiveLockHistory {
               }
               for (Row row : result.rows()) {
                 TableName name = before.findName(row.getLong(0));
-                if (name != null) {
+                if (name != null && !name.schema().equals("lazyrep_internal")) {
                   String rootName = before.findRootName(row.getLong(0));
-                  Stream.of(name.toString(), name.name(), rootName)
+                  Stream.of(name.toString(), rootName)
                       .filter(Objects::nonNull)
                       .forEach(text -> versionsByName.put(Definitions.hashName(text), version));
                 }
@@ -60,8 +61,11 @@ public final class ExclusiveLockHistory {
     return snapshotVersion < latestVersion;
   }
 
-  /** Whether a change after {@code snapshotVersion} has locked a relation with {@code nameHash}. */
-  public boolean wasLockedAfter(long snapshotVersion, long nameHash) {
-    return Math.max(versionsByName.get(nameHash), evictedVersion) > snapshotVersion;
+  /** Whether a change after {@code snapshotVersion} has locked one of {@code nameHashes}. */
+  public boolean wasLockedAfter(long snapshotVersion, List<Long> nameHashes) {
+    return nameHashes.stream()
+        .anyMatch(
+            name ->
+                Math.max(versionsByName.get(name.longValue()), evictedVersion) > snapshotVersion);
   }
 }

@@ -18,6 +18,14 @@ public interface PendingIndexes {
     return List.of();
   }
 
+  /**
+   * Rises after each concurrent {@code REINDEX}, and is -1 between the end of its build and that of
+   * its cleanup. Local DDL can then meet an unfinished, replaced or renumbered index.
+   */
+  default long getReindexEpoch() {
+    return 0;
+  }
+
   /** Gives all of them up. The future completes once no backend builds one. */
   default CompletableFuture<Void> stopBuilds() {
     return CompletableFuture.completedFuture(null);

@@ -97,4 +97,14 @@ public final class PostgresException extends RuntimeException {
   public boolean isConnectionFailure() {
     return fields.getSeverity().equals("FATAL") || fields.getSeverity().equals("PANIC");
   }
+
+  public boolean isInternalError() {
+    return getSqlState().equals("XX000");
+  }
+
+  /** Whether another transaction has changed a catalog row first, which the server calls XX000. */
+  public boolean isCatalogConflict() {
+    return getField('R').matches("simple_heap_(update|delete)")
+        && getField('M').startsWith("tuple concurrently ");
+  }
 }

@@ -303,6 +303,11 @@ public final class ReplicatedDatabase {
     return applier.getRewrites().isSnapshotValidFor(snapshotVersion, oids);
   }
 
+  /** See {@code PendingIndexes.getReindexEpoch}. */
+  public long getReindexEpoch() {
+    return applier.getPendingIndexes().getReindexEpoch();
+  }
+
   public ExclusiveLockHistory getExclusiveLocks() {
     return applier.getExclusiveLocks();
   }

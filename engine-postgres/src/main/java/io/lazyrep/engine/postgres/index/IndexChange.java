@@ -102,6 +102,10 @@ final class IndexChange {
         };
   }
 
+  boolean isReindex() {
+    return statement.kind() == ConcurrentStatement.Kind.REINDEX;
+  }
+
   /** Returns the table on which it may have a pending unique index, or 0. */
   long getUniqueTableOid() {
     return statement.isUnique() ? plan.tableOid() : 0;
@@ -401,6 +405,7 @@ final class IndexChange {
       return exception.getStatus();
     } else if (cause instanceof PostgresException error
         && !error.isConnectionFailure()
+        && !isIndexLost(error)
         && !error.getSqlState().startsWith("40")) {
       SqlError reported = error.toSqlError();
       return new IndexChangeStatus.Failed(
@@ -413,6 +418,15 @@ final class IndexChange {
       return new IndexChangeStatus.Interrupted(String.valueOf(cause.getMessage()));
     }
     return new IndexChangeStatus.Failed(SqlError.of("XX000", cause.toString()));
+  }
+
+  /** Whether another backend has changed, dropped or renumbered an index that a step has used. */
+  private static boolean isIndexLost(PostgresException error) {
+    String message = error.getField('M');
+    return error.isCatalogConflict()
+        || (error.isInternalError()
+            && message.matches("(cache lookup failed|could not open relation) .*"))
+        || (error.getSqlState().equals("42P01") && message.contains(PENDING_PREFIX));
   }
 
   private String getPendingName() {

@@ -58,6 +58,7 @@ public final class IndexChanges implements PendingIndexes {
   private final byte[] secret;
   private final Map<String, Entry> entries = new HashMap<>();
   private List<IndexMembership> memberships = List.of();
+  private long reindexEpoch;
 
   /** {@code catalogConnection} is a superuser's, on which no statement may wait. */
   public IndexChanges(
@@ -155,7 +156,14 @@ public final class IndexChanges implements PendingIndexes {
     entry.leaseTimer.cancel();
     if (entry.cleanup == null) {
       entry.cleanup =
-          entry.change.discard(sweeper).handle((done, failure) -> entries.remove(changeId));
+          entry
+              .change
+              .discard(sweeper)
+              .handle(
+                  (done, failure) -> {
+                    reindexEpoch += entry.change.isReindex() ? 1 : 0;
+                    return entries.remove(changeId);
+                  });
       // A transaction that is older than the commit may make its first write after it.
       scheduler.schedule(LEASE, () -> removeMembership(entry.change.getMembership()));
     }
@@ -199,6 +207,16 @@ public final class IndexChanges implements PendingIndexes {
       version = Math.min(version, entry.change.getBuildStartVersion());
     }
     return version;
+  }
+
+  @Override
+  public long getReindexEpoch() {
+    for (Entry entry : entries.values()) {
+      if (entry.change.isReindex() && entry.change.getBuildStartVersion() == Long.MAX_VALUE) {
+        return -1;
+      }
+    }
+    return reindexEpoch;
   }
 
   @Override

@@ -111,8 +111,7 @@ final class SnapshotImport implements TransactionListener {
     ShareableRun repeated = history.get(repeatedCount++).statement();
     if (outcome instanceof Outcome.Aborted aborted) {
       abortWith(aborted.error());
-    } else if (!repeated.facts().validity().isCurrent()) {
-      // Its locks would have blocked that schema change. From now on, they do.
+    } else if (hasMissedSchemaChange(repeated)) {
       abortWith(ExecutionErrors.SCHEMA_CHANGED);
     } else if (!(outcome instanceof Outcome.Open)) {
       // Its locks would have blocked the applier, which aborts their holder.
@@ -130,6 +129,21 @@ final class SnapshotImport implements TransactionListener {
       }
       shared.onImportEnd();
     }
+  }
+
+  /**
+   * Whether the locks of {@code repeated}, which it has from now on, can have been in the way of a
+   * schema change since the snapshot. The repetition of a write must also have the same meaning.
+   */
+  private boolean hasMissedSchemaChange(ShareableRun repeated) {
+    List<Long> names = repeated.facts().analysis().definitions();
+    return !repeated.facts().validity().isCurrent()
+        && (repeated.isWrite()
+            || names == null
+            || services
+                .getDatabase()
+                .getExclusiveLocks()
+                .wasLockedAfter(shared.getSnapshotVersion(), names));
   }
 
   void run(Run run) {

@@ -10,6 +10,7 @@ import io.lazyrep.core.execution.TransactionStart;
 import io.lazyrep.core.lease.TableSet;
 import io.lazyrep.core.runtime.Cancellable;
 import io.lazyrep.engine.postgres.analysis.ProfileCache;
+import io.lazyrep.engine.postgres.apply.Applier;
 import io.lazyrep.engine.postgres.apply.SnapshotGate;
 import io.lazyrep.engine.postgres.capture.TransactionCapture;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
@@ -541,7 +542,11 @@ public final class PostgresTransaction implements EngineTransaction, Borrower {
         .exceptionally(
             failure -> {
               if (!hasEnded()) {
-                abortWith(ExecutionErrors.convertFailure(failure));
+                SqlError error = ExecutionErrors.convertFailure(failure);
+                // A rewrite makes an unfinished index valid, which the trial drops instead.
+                boolean isTransient =
+                    Applier.isTrialRefusal(error) && executor != null && executor.overlapsReindex();
+                abortWith(isTransient ? ExecutionErrors.SCHEMA_CHANGED : error);
               }
               return null;
             });

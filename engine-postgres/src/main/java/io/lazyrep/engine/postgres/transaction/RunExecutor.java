@@ -38,6 +38,8 @@ final class RunExecutor implements ReplyCollector.Listener {
   private final NoticeHandler notices;
   private final ParameterChanges parameterChanges;
 
+  private final long reindexEpoch;
+
   /** Null outside a transaction block. */
   private final @Nullable SnapshotGuard snapshotGuard;
 
@@ -61,6 +63,7 @@ final class RunExecutor implements ReplyCollector.Listener {
     this.start = start;
     this.backend = backend;
     connection = backend.connection;
+    reindexEpoch = services.getDatabase().getReindexEpoch();
     variables = new SessionVariables(start.state().variables());
     AnalysisContext context = new AnalysisContext(transaction.getSettings(), services.getPool());
     writer = new OperationWriter(services, start, context, backend, replies, variables);
@@ -268,9 +271,17 @@ final class RunExecutor implements ReplyCollector.Listener {
   boolean isSnapshotValid() {
     SnapshotCheck check = writer.getSnapshotCheck();
     return check.isSnapshotValid(snapshotVersion)
-        && (start.isReadCommitted()
-            || !transaction.canRepeatRun()
-            || !check.hasMissedSchemaChange(snapshotVersion));
+        && !(canRenewSnapshot() && check.hasMissedSchemaChange(snapshotVersion));
+  }
+
+  /** Whether the run can start again with a newer snapshot, unnoticed by its client. */
+  boolean canRenewSnapshot() {
+    return !start.isReadCommitted() && transaction.canRepeatRun();
+  }
+
+  /** Whether a concurrent {@code REINDEX} has ended its build during the transaction. */
+  boolean overlapsReindex() {
+    return reindexEpoch < 0 || reindexEpoch != services.getDatabase().getReindexEpoch();
   }
 
   /** Returns the failure of the current run, and undoes what its skipped operations have set. */

@@ -13,6 +13,8 @@ import io.lazyrep.engine.postgres.connection.ExecutionErrors;
 import io.lazyrep.engine.postgres.connection.PostgresException;
 import io.lazyrep.engine.postgres.home.LockConflicts;
 import io.lazyrep.engine.postgres.server.ReloadMonitor;
+import io.lazyrep.sql.StatementKind;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -47,6 +49,7 @@ final class RunVerifier {
         || awaitCheck(executor.getNotices().releaseSequenceLeases())
         || transaction.getProtocol().withholdResult(this::verifyRun)
         || awaitCheck(startSnapshotCheck())
+        || awaitCheck(startSchemaChangeCheck())
         || awaitCheck(startConfigurationCheck())) {
       return;
     }
@@ -96,6 +99,12 @@ final class RunVerifier {
         : null;
   }
 
+  private @Nullable CompletableFuture<Void> startSchemaChangeCheck() {
+    return executor.getError() == null && executor.canRenewSnapshot()
+        ? writer.getSnapshotCheck().readLockedNames(executor.getSnapshotVersion())
+        : null;
+  }
+
   /** Checks the configuration that the run has used, if the server is attached. */
   private @Nullable CompletableFuture<Void> startConfigurationCheck() {
     ReloadMonitor monitor = services.getReloadMonitor();
@@ -128,11 +137,20 @@ final class RunVerifier {
     } else if (ExecutionErrors.isStaleStatement(error, connection)) {
       connection.clearStatementCache();
       return ExecutionErrors.SCHEMA_CHANGED;
+    } else if (error.isCatalogConflict()
+        || (error.isInternalError() && hasDdl() && executor.overlapsReindex())) {
+      // Concurrent index changes write the catalogs outside the log, partly without a table lock.
+      return ExecutionErrors.SCHEMA_CHANGED;
     } else if (ExecutionErrors.isStorageFailure(error)) {
       return ExecutionErrors.createStorageFailure(error);
     }
     // If BEGIN itself has failed, a later run would be outside any transaction.
     return !finishes && connection.getTransactionStatus() == 'I' ? error.toSqlError() : null;
+  }
+
+  private boolean hasDdl() {
+    return Arrays.stream(transaction.getRun().entries())
+        .anyMatch(entry -> entry != null && entry.profile.kind() == StatementKind.DDL);
   }
 
   private boolean mayHaveSetIdleTimeout() {

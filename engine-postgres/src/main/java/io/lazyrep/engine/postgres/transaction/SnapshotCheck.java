@@ -7,9 +7,7 @@ import io.lazyrep.engine.postgres.analysis.StatementProfile;
 import io.lazyrep.engine.postgres.apply.ExclusiveLockHistory;
 import io.lazyrep.engine.postgres.pool.AnalysisContext;
 import io.lazyrep.engine.postgres.pool.PooledBackend;
-import io.lazyrep.sql.SqlLexer;
 import io.lazyrep.sql.StatementKind;
-import io.lazyrep.sql.Token;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -41,8 +39,11 @@ public final class SnapshotCheck {
   /** The other statements of the current run: those whose analysis had not completed. */
   private final List<StatementProfile> unanalyzedStatements = new ArrayList<>(0);
 
-  /** Those of the current run for which {@link #isOpaqueRead} holds. */
-  private final List<StatementProfile> opaqueReads = new ArrayList<>(0);
+  /** Whether {@link #isOpaqueRead} holds for a statement of the current run. */
+  private boolean hasOpaqueRead;
+
+  /** The name hashes of the relations that such a run has locked, once they have been read. */
+  private @Nullable List<Long> lockedNames;
 
   /** Whether the current run can have released a lock other than by calling a routine. */
   private boolean mayHaveReleasedLocks;
@@ -74,7 +75,8 @@ public final class SnapshotCheck {
 
   void beginRun() {
     runFacts.clear();
-    opaqueReads.clear();
+    hasOpaqueRead = false;
+    lockedNames = null;
     mayHaveReleasedLocks = false;
     lockedOids = null;
     unanalyzedStatements.clear();
@@ -107,9 +109,7 @@ public final class SnapshotCheck {
             || profile.effects().mayReleaseLocks()
             || (profile.kind() != StatementKind.TRUNCATE
                 && services.getSchemaFacts().routines().effects().mayRunInWorker());
-    if (isOpaqueRead(profile, facts)) {
-      opaqueReads.add(profile);
-    }
+    hasOpaqueRead |= isOpaqueRead(profile, facts);
     if (facts.isOpaque() && profile.shape() != null && isAnalyzable) {
       unanalyzedStatements.add(profile);
     } else if (profile.kind() != StatementKind.SET) {
@@ -207,26 +207,40 @@ public final class SnapshotCheck {
   }
 
   /**
-   * Whether a statement of the current run can have got a lock after a schema change that its
-   * snapshot lacks. Without an analysis, only the relations that it names count.
+   * Returns null unless {@link #hasMissedSchemaChange} needs the backend's locks. It must follow a
+   * run without errors.
+   */
+  @Nullable CompletableFuture<Void> readLockedNames(long snapshotVersion) {
+    if (!hasOpaqueRead
+        || lockedNames != null
+        || !services.getDatabase().getExclusiveLocks().hasChangeAfter(snapshotVersion)
+        || backend.connection.getTransactionStatus() != 'T') {
+      return null;
+    }
+    return backend
+        .connection
+        .query("SELECT lazyrep_internal.list_read_relations(false)")
+        .thenAccept(
+            result ->
+                lockedNames =
+                    result.rows().stream()
+                        .map(row -> services.getDatabase().getCatalog().findName(row.getLong(0)))
+                        .filter(Objects::nonNull)
+                        .map(name -> Definitions.hashName(name.toString()))
+                        .toList());
+  }
+
+  /**
+   * Whether a statement of the current run has got a lock after a schema change that its snapshot
+   * lacks. One without an analysis counts only after {@link #readLockedNames}.
    */
   boolean hasMissedSchemaChange(long snapshotVersion) {
     ExclusiveLockHistory history = services.getDatabase().getExclusiveLocks();
-    if (!history.hasChangeAfter(snapshotVersion)) {
-      return false;
-    }
-    Stream<Long> analyzedNames =
-        runFacts.stream()
-            .map(facts -> facts.analysis().definitions())
-            .filter(Objects::nonNull)
-            .flatMap(List::stream);
-    Stream<Long> otherNames =
-        opaqueReads.stream()
-            .flatMap(profile -> SqlLexer.tokenize(profile.statement().text()).stream())
-            .filter(Token::isIdentifier)
-            .map(token -> Definitions.hashName(token.value()));
-    return Stream.concat(analyzedNames, otherNames)
-        .anyMatch(name -> history.wasLockedAfter(snapshotVersion, name));
+    return history.hasChangeAfter(snapshotVersion)
+        && Stream.concat(
+                runFacts.stream().map(facts -> facts.analysis().definitions()),
+                Stream.ofNullable(lockedNames))
+            .anyMatch(names -> names != null && history.wasLockedAfter(snapshotVersion, names));
   }
 
   /** Whether the statement reads rows of tables that {@code facts} does not list. */
