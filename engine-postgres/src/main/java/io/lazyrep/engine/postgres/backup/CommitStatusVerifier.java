@@ -69,7 +69,7 @@ final class CommitStatusVerifier {
     }
     long firstId = (Long.parseLong(name.group(1), 16) * segmentBytes + offset) * STATUSES_PER_BYTE;
     for (int index = 0; index < bytes.length * STATUSES_PER_BYTE; index++) {
-      int status = bytes[index / STATUSES_PER_BYTE] >> 2 * (index % STATUSES_PER_BYTE) & 3;
+      int status = (bytes[index / STATUSES_PER_BYTE] >> (2 * (index % STATUSES_PER_BYTE))) & 3;
       long id = firstId + index;
       // The 32-bit ids wrap around.
       int distance = (int) (horizonId - id);
