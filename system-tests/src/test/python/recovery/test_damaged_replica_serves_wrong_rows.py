@@ -1,12 +1,12 @@
 """A replica whose table has lost pages answers queries without their rows, and sells a sold seat again.
 
-Triggers: a heap page is zeroed; a table file shrinks while the server runs; or it shrinks in a crash that also corrupts the
-page inventory.
+Triggers: a heap page is zeroed, or a table file shrinks while the server runs. A file that shrinks in a crash is found, also if
+that has corrupted the page inventory.
 
 Effect: the replica is up and counts too few rows. With the zeroed page, an INSERT of a sold seat is acknowledged.
 
 Cause: a page of zeros passes PostgreSQL's checksum, and a sequential scan ends at the file's current size. TruncationCheck
-uses PageInventory only at a start, only for the end of each file, and checks nothing if the inventory is unreadable.
+uses PageInventory only at a start, and only for the end of each file.
 """
 
 import os
@@ -54,7 +54,6 @@ def test_file_that_shrinks_in_service():
         assert count_sales(cluster, 1) == ROW_COUNT
 
 
-@known_issue(r"assert \[\(4\d{3},\)\] == ")
 def test_file_that_shrinks_beside_corrupt_inventory():
     assert count_after_crash(is_inventory_corrupt=True) == [(ROW_COUNT,)]
 

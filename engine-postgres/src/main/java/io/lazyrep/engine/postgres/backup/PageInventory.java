@@ -33,11 +33,18 @@ public record PageInventory(long redoLsn, Map<String, byte[]> pagesByPath) {
   /** A corrupt file says nothing about the data. */
   static Optional<PageInventory> readFile(Path directory) throws IOException {
     try {
-      return Optional.of(RecordFiles.readRecord(directory.resolve(FILE_NAME), PageInventory.class));
-    } catch (NoSuchFileException absent) {
-      return Optional.empty();
+      return readIntactFile(directory);
     } catch (CorruptFileException corruption) {
       LOG.warn("the table files in {} are not checked", directory, corruption);
+      return Optional.empty();
+    }
+  }
+
+  /** Like {@link #readFile}, but throws {@link CorruptFileException}. */
+  static Optional<PageInventory> readIntactFile(Path directory) throws IOException {
+    try {
+      return Optional.of(RecordFiles.readRecord(directory.resolve(FILE_NAME), PageInventory.class));
+    } catch (NoSuchFileException absent) {
       return Optional.empty();
     }
   }

@@ -1,5 +1,6 @@
 package io.lazyrep.engine.postgres.backup;
 
+import io.lazyrep.core.storage.CorruptFileException;
 import io.lazyrep.core.storage.DiskQueue;
 import io.lazyrep.engine.postgres.connection.BackendConnection;
 import io.lazyrep.engine.postgres.connection.Connector;
@@ -14,6 +15,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
@@ -85,14 +87,15 @@ public final class TruncationCheck {
   }
 
   /**
-   * Fails with an {@link IOException} if a table lacks a page. No session may write meanwhile.
+   * Fails with an {@link IOException} if a table lacks a page, or the inventory is corrupt. No
+   * session may write meanwhile.
    *
    * @param directory the engine's
    * @param redoLsn the files had all changes before this position when the server started
    */
   public static CompletableFuture<Void> checkTables(
       Connector connector, DiskQueue disk, Path directory, long redoLsn) {
-    return disk.supply(() -> PageInventory.readFile(directory))
+    return disk.supply(() -> readInventory(directory))
         .thenCompose(
             inventory ->
                 inventory.isEmpty()
@@ -112,6 +115,23 @@ public final class TruncationCheck {
                                             tables.rows()))
                                 .thenCompose(
                                     check -> check.runCheck(connection, disk, inventory.get()))));
+  }
+
+  /**
+   * The file is replaced atomically, so its corruption is a fault that can have hit a table too.
+   */
+  private static Optional<PageInventory> readInventory(Path directory) throws IOException {
+    try {
+      return PageInventory.readIntactFile(directory);
+    } catch (CorruptFileException corruption) {
+      throw new IOException(
+          "the table files cannot be checked: "
+              + corruption.getMessage()
+              + "; delete the file page-inventory in "
+              + directory
+              + " to use them unchecked",
+          corruption);
+    }
   }
 
   private CompletableFuture<Void> runCheck(
