@@ -11,4 +11,7 @@ constraints refer to them then; after the restore, the trees of views and routin
 statement: an update in place violates their unique indexes. The refusal of such a table's row type is gone. The check says that custom settings are
 left out if the user cannot read them, which no query can remedy.
 
-**Tests.** `test_import_changes_meaning_of_statements.py`, `test_import_swaps_composite_fields.py`.
+A model that retested this swapped the columns again with `quote_all_identifiers = on`, which changed the name by which the trigger found a
+table. It now uses unquoted names, and the import compares the resulting orders with the source's.
+
+**Tests.** `test_import_swaps_fields_with_quoted_identifiers.py`, `test_import_changes_meaning_of_statements.py`, `test_import_swaps_composite_fields.py`.

@@ -169,13 +169,15 @@ public final class SourceDatabase implements AutoCloseable {
             .formatted(Connector.SUPERUSER));
   }
 
-  /** Returns a JSON object with the column names of each inheritance child, by its SQL name. */
+  /** Returns a JSON array with the names and the column order of each inheritance child. */
   String fetchColumnOrders() throws IOException {
     return session.queryValue(
         """
-        SELECT coalesce(jsonb_object_agg(oid::regclass::text, ARRAY(
-          SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)), '{}')::text
-        FROM pg_class c WHERE relkind = 'r' AND NOT relispartition AND oid IN (SELECT inhrelid FROM pg_inherits)""");
+        SELECT coalesce(jsonb_agg(orders), '[]')::text FROM (
+          SELECT nspname AS schema_name, relname AS table_name, ARRAY(SELECT attname FROM pg_attribute
+            WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum) AS column_names
+          FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+          WHERE relkind = 'r' AND NOT relispartition AND c.oid IN (SELECT inhrelid FROM pg_inherits)) orders""");
   }
 
   /** Returns a refusal for each of {@code tables}, given as SQL names, that pg_dump cannot read. */

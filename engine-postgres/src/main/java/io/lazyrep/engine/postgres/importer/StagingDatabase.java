@@ -69,12 +69,6 @@ public final class StagingDatabase {
       SELECT concat(dictname, ':', dictinitoption) FROM pg_ts_dict
       WHERE dictnamespace = 'pg_catalog'::regnamespace ORDER BY 1""";
 
-  /** Reverts keep-column-order.sql. */
-  private static final String DROP_COLUMN_ORDERS =
-      """
-      DROP FUNCTION lazyrep_internal.keep_column_order, lazyrep_internal.renumber_columns CASCADE;
-      DROP TABLE lazyrep_internal.source_column_orders""";
-
   private final ClusterConfig cluster;
   private final ClientPrograms programs;
 
@@ -257,7 +251,7 @@ public final class StagingDatabase {
   private List<String> createTables(SourceDatabase source, Path archive) throws IOException {
     List<String> arguments = prepareRestore(source, archive);
     restoreSections(arguments, "--section=pre-data");
-    executeScript(DROP_COLUMN_ORDERS);
+    executeScript(PsqlSession.readScript("check-column-order.sql"));
     int fillfactor = cluster.get(PostgresSettings.FILLFACTOR);
     executeScript(
         """

@@ -4,8 +4,8 @@ CREATE FUNCTION lazyrep_internal.keep_column_order() RETURNS event_trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
 DECLARE
   table_id oid := (SELECT objid FROM pg_event_trigger_ddl_commands() WHERE command_tag = 'CREATE TABLE');
-  names text[] := ARRAY(SELECT jsonb_array_elements_text(
-    (SELECT orders FROM lazyrep_internal.source_column_orders) -> table_id::regclass::text));
+  names text[] := (SELECT column_names FROM lazyrep_internal.source_column_orders o JOIN pg_class c
+    ON c.oid = table_id AND relname = table_name AND relnamespace = to_regnamespace(quote_ident(schema_name)));
   -- By the current number.
   new_numbers smallint[] := ARRAY(
     SELECT array_position(names, attname::text) FROM pg_attribute WHERE attrelid = table_id AND attnum > 0 ORDER BY attnum);
@@ -13,7 +13,7 @@ DECLARE
     SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute
     WHERE attrelid = 'pg_attribute'::regclass AND attnum > 0 AND attname NOT IN ('attnum', 'attmissingval'));
 BEGIN
-  IF cardinality(names) <> cardinality(new_numbers) OR array_position(new_numbers, NULL) IS NOT NULL
+  IF names IS NULL OR cardinality(names) <> cardinality(new_numbers) OR array_position(new_numbers, NULL) IS NOT NULL
     OR new_numbers = ARRAY(SELECT generate_series(1, cardinality(names))::smallint)
   THEN
     RETURN;
@@ -49,6 +49,8 @@ BEGIN
   RETURN lazyrep_internal.cast_to_tree(regexp_replace(result, '(:varattno(?:syn)?)@', '\1 ', 'g'));
 END $$;
 
-CREATE TABLE lazyrep_internal.source_column_orders AS SELECT @ORDERS@::jsonb AS orders;
+CREATE TABLE lazyrep_internal.source_column_orders AS
+SELECT * FROM jsonb_to_recordset(@ORDERS@::jsonb) orders (schema_name name, table_name name, column_names text[]);
+CREATE INDEX ON lazyrep_internal.source_column_orders (table_name);
 CREATE EVENT TRIGGER lazyrep_keep_column_order ON ddl_command_end WHEN TAG IN ('CREATE TABLE')
 EXECUTE FUNCTION lazyrep_internal.keep_column_order();
