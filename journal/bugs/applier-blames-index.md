@@ -21,7 +21,12 @@ of writes was a side effect of key derivation, which an index with built-in expr
 - `InvalidIndexMonitor` reports through the status's detail, so no message changed. Putting validity into the checksums was rejected: two
   replicas with the invalid index would outvote the one with the valid one, and two replicas alone could take no base backup.
 
-**Cost.** Not measured: one more local round trip for each commit on a table with a fallible constraint, and one scan of `pg_index` a second. A
+**Later finds.** A model that retested this stopped every replica with two long `ltree` keys: GiST reports a full page with XX000, which the first
+list accepted only below a client's function. XX000 now counts unless it is a file or catalog error, or comes from a B-tree on plain columns
+(`test_gist_page_overflow_stops_replicas.py`). Running the tests on 0.2.0 showed that an inlined SQL function that misses its helper stopped the
+cluster, because the server inlines it even for an invalid index. The fallback now prevents that inlining.
+
+**Cost.** Not measured: one more local round trip for each commit on a table with a fallible constraint, which includes an exclusion on `text`, and one scan of `pg_index` a second. A
 `REINDEX` in the applier delays that replica. A log in which 0.2.0 has accepted such a duplicate no longer replays.
 
 **Tests.** `test_disk_quota_disables_unique_index.py`, `test_replica_invalidates_index_unreported.py`.

@@ -46,7 +46,7 @@ def module_cluster():
 
 @contextlib.contextmanager
 def connect_to_replicas(cluster, schema_sql):
-    cluster.retry_transaction("DROP SCHEMA IF EXISTS public, util CASCADE; CREATE SCHEMA public; CREATE SCHEMA util")
+    cluster.retry_transaction("DROP SCHEMA IF EXISTS public, util, tenant CASCADE; CREATE SCHEMA public; CREATE SCHEMA util")
     cluster.retry_transaction(schema_sql)
     wait_for_lease_release(cluster)
     with contextlib.closing(cluster.connect(replica=1)) as first, contextlib.closing(cluster.connect(replica=2)) as second:
@@ -60,6 +60,19 @@ def test_helper_on_search_path_keeps_index_valid(module_cluster, helper_schema, 
         execute(first, "INSERT INTO fans VALUES (1, 'A@example.com')")
         assert execute(second, LIST_INVALID_INDEXES.format("fans")) == []
         module_cluster.run_command("verify")
+
+
+def test_helper_that_only_the_session_finds_stops_no_replica(module_cluster):
+    schema_sql = "CREATE SCHEMA tenant; SET LOCAL search_path = public, tenant; " + FANS.format("tenant", INLINED_BODY)
+    with connect_to_replicas(module_cluster, schema_sql) as (first, second):
+        for connection in (first, second):
+            execute(connection, "SET search_path = public, tenant")
+        for sql in ("INSERT INTO fans VALUES (1, 'a'), (2, 'b')", "UPDATE fans SET email = 'c'", "DELETE FROM fans WHERE id = 2"):
+            execute(first, sql)
+            execute(second, "SELECT count(*), random() FROM fans")
+        assert execute(second, "SELECT id, email FROM fans WHERE random() >= 0") == [(1, "c")]
+        result = module_cluster.run_command("verify", check=False)
+        assert "2 replicas are identical" in result.stdout and "invalid indexes: public.by_email" in result.stdout, result.stdout
 
 
 @pytest.mark.parametrize("first_key", ["numrange(0, 1e400)", "numrange(0, 1)"], ids=["extreme", "control"])

@@ -130,12 +130,12 @@ $$;
 
 -- Whether an error is known to come from an expression or a constraint. Only then may a replica omit a
 -- check or invalidate an index. The server reports a failed system call whose errno it does not list, such
--- as EDQUOT or EROFS, with XX000, 42501 or 42809.
+-- as EDQUOT or EROFS, with XX000, 42501 or 42809. Extensions, and a GiST page whose keys do not fit, use XX000 too.
 CREATE OR REPLACE FUNCTION lazyrep_internal.is_expression_error(sql_state text, message text, context text)
 RETURNS boolean LANGUAGE sql AS $$
     SELECT CASE WHEN split_part(context, E'\n', 1) ~ ' at RAISE$' THEN true
         WHEN sql_state ~ '^(XX000|42501|42809)$' AND message ~ '^could not .*: ' THEN false
-        WHEN sql_state = 'XX000' THEN context ~ '(PL/pgSQL|SQL) function (?!lazyrep_)'
+        WHEN sql_state = 'XX000' THEN message !~ '^(tuple concurrently|cache lookup failed|could not open relation)'
         ELSE sql_state ~ '^(0[9A]|2|3|4[24]|54|55000|P0)' END
 $$;
 
@@ -158,11 +158,7 @@ EXCEPTION WHEN OTHERS OR assert_failure OR query_canceled THEN
     IF NOT lazyrep_internal.is_expression_error(SQLSTATE, SQLERRM, context) THEN
         RAISE;
     END IF;
-    -- Equal keys that every replica computes alike mean that this one has other rows than the origin.
-    IF SQLSTATE IN ('23505', '23P01') AND NOT lazyrep_internal.has_fallible_expression(index_id) THEN
-        RAISE;
-    END IF;
-    IF NOT has_succeeded AND NOT lazyrep_internal.can_invalidate_index(index_id) THEN
+    IF NOT has_succeeded AND NOT lazyrep_internal.can_blame_index(index_id, SQLSTATE) THEN
         RAISE;
     ELSIF NOT has_succeeded THEN
         RAISE WARNING 'index % rejects a committed row: %', index_id::regclass, SQLERRM;
@@ -184,6 +180,11 @@ DECLARE
         SELECT attnum FROM pg_attribute WHERE attrelid = table_id AND attgenerated = 'v' AND attnotnull
         UNION SELECT conkey[1] FROM pg_constraint WHERE conrelid = table_id AND contype = 'n' AND NOT convalidated);
     statistics_ids oid[] := ARRAY(SELECT oid FROM pg_statistic_ext WHERE stxrelid = table_id);
+    inlined_ids oid[] := ARRAY(
+        SELECT p.oid FROM pg_index, LATERAL (VALUES (indexprs), (indpred)) trees (expression),
+            lazyrep_internal.list_called_functions(expression) function_id JOIN pg_proc p ON p.oid = function_id
+        WHERE indrelid = table_id AND p.oid >= 16384 AND proconfig IS NULL
+            AND prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql'));
     index_ids oid[];
     rejecting_id oid;
     rebuilt_ids oid[] := '{}';
@@ -192,6 +193,8 @@ BEGIN
     SELECT relchecks, relispartition INTO STRICT saved FROM pg_class WHERE oid = table_id;
     -- The planner evaluates the constant parts of their expressions.
     UPDATE pg_statistic_ext SET stxrelid = 0 WHERE oid = ANY (statistics_ids);
+    -- The server inlines them for every write, also if their index is invalid. A setting prevents that.
+    UPDATE pg_proc SET proconfig = '{jit=off}' WHERE oid = ANY (inlined_ids);
     UPDATE pg_constraint SET contype = 't' WHERE oid = ANY (domain_checks);
     UPDATE pg_attribute SET attnotnull = false WHERE attrelid = table_id AND attnum = ANY (not_null_columns);
     UPDATE pg_class SET relchecks = 0, relispartition = false WHERE oid = table_id;
@@ -228,6 +231,7 @@ BEGIN
     END LOOP;
     UPDATE pg_attribute SET attnotnull = true WHERE attrelid = table_id AND attnum = ANY (not_null_columns);
     UPDATE pg_statistic_ext SET stxrelid = table_id WHERE oid = ANY (statistics_ids);
+    UPDATE pg_proc SET proconfig = NULL WHERE oid = ANY (inlined_ids);
     UPDATE pg_constraint SET contype = 'c' WHERE oid = ANY (domain_checks);
     UPDATE pg_class SET relchecks = saved.relchecks, relispartition = saved.relispartition
     WHERE oid = table_id;

@@ -20,6 +20,19 @@ BEGIN
         OR lazyrep_internal.has_fallible_keys(index_id) FROM pg_index WHERE indexrelid = index_id);
 END $$;
 
+-- Whether an error of is_expression_error can be the index's own, and may invalidate it. Equal keys that every
+-- replica computes alike, and an internal error of a B-tree on plain columns, show that this replica is damaged.
+CREATE OR REPLACE FUNCTION lazyrep_internal.can_blame_index(index_id oid, sql_state text) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN lazyrep_internal.can_invalidate_index(index_id) AND CASE
+        WHEN sql_state IN ('23505', '23P01') THEN lazyrep_internal.has_fallible_expression(index_id)
+        WHEN sql_state = 'XX000' THEN (
+            SELECT amname <> 'btree' OR coalesce(indexprs, indpred) IS NOT NULL
+            FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am a ON a.oid = relam WHERE indexrelid = index_id)
+        ELSE true END;
+END $$;
+
 -- Whether the index of one of the table's constraints is invalid, or can become so.
 CREATE OR REPLACE FUNCTION lazyrep_internal.has_fallible_constraint(table_id oid) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
@@ -55,7 +68,7 @@ BEGIN
 EXCEPTION WHEN OTHERS OR assert_failure OR query_canceled THEN
     GET STACKED DIAGNOSTICS context = PG_EXCEPTION_CONTEXT;
     IF NOT (lazyrep_internal.is_expression_error(SQLSTATE, SQLERRM, context)
-        AND lazyrep_internal.can_invalidate_index(index_id))
+        AND lazyrep_internal.can_blame_index(index_id, SQLSTATE))
     THEN
         RAISE;
     END IF;

@@ -51,7 +51,8 @@ END $$;
 
 -- Whether an index can reject a key because of its other entries, which differ between replicas. The
 -- distance of two geometric values or numeric ranges can overflow, and json in an array or a composite
--- has no order.
+-- has no order. Long keys of a GiST index can overflow a page, which counts only for a constraint: any other
+-- index can become invalid without it.
 CREATE OR REPLACE FUNCTION lazyrep_internal.has_fallible_keys(index_id oid) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -63,7 +64,11 @@ BEGIN
         ) keys, lazyrep_internal.expand_type(atttypid)
         WHERE atttypid <> ALL ('{int2,int4,int8,text,varchar,uuid,timestamptz}'::regtype[])
             AND (typcategory = 'G' OR (typtype = 'r' AND oid >= 16384)
-                OR typname ~ '^(numrange|json|jsonpath|xml|[xc]id|aclitem|refcursor|\w+_snapshot)$'));
+                OR typname ~ '^(numrange|json|jsonpath|xml|[xc]id|aclitem|refcursor|\w+_snapshot)$'))
+        OR EXISTS (
+            SELECT FROM pg_index, LATERAL (SELECT atttypid FROM pg_attribute WHERE attrelid = indexrelid OFFSET 0) keys,
+                lazyrep_internal.expand_type(atttypid)
+            WHERE indexrelid = index_id AND indisexclusion AND typtype = 'b' AND typlen = -1);
 END $$;
 
 -- Whether the value of an index expression can depend on the session's time zone. Comparisons and ranges
