@@ -200,6 +200,12 @@ final class ReplyHandler implements Attempt.Listener {
 
   void onLeaseRefused(Attempt source, Outcome.LeaseRefused.Reason reason) {
     execution.lease.recordRefusal(source, reason);
+    if (reason == Outcome.LeaseRefused.Reason.FOOTPRINT_MISS
+        && source.isReadCommitted()
+        && transaction.history.holdsExplicitLocks()) {
+      // No replay follows, and the client's retry would miss the same table.
+      session.recordFailedMove(transaction.history.listBatches().get(0));
+    }
     if (reason != Outcome.LeaseRefused.Reason.OUTDATED_ANALYSIS) {
       execution.commits.moveHome(
           0,

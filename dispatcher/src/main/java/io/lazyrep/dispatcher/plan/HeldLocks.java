@@ -80,6 +80,10 @@ final class HeldLocks implements LeaseTracker.Holder {
     return !heldTables.isEmpty();
   }
 
+  boolean holdsLocksIn(TableSet tables) {
+    return heldTables.overlaps(tables);
+  }
+
   /** Whether a barrier must precede its commit, which the certifier checks only for conflicts. */
   boolean mayHaveMissedGrant() {
     return mayHoldLocks() && leases.mayHaveMissedGrant(heldTables);

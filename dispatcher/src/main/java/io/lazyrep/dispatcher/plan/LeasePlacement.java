@@ -133,7 +133,7 @@ public final class LeasePlacement implements HomePlacement {
                 options.hasBarrier()))) {
       return Requirement.ANALYSIS;
     }
-    if (finish && !transaction.hasStarted() && session.takeFailedMove(batch)) {
+    if (!transaction.hasStarted() && session.takeFailedMove(batch)) {
       requireHome();
     }
     current = planBatch(batch, finish);
@@ -175,7 +175,7 @@ public final class LeasePlacement implements HomePlacement {
         && transaction.wasIdleAfterWrite()
         && !batch.isEmpty()
         // DDL needs a snapshot from after the drain of its tables.
-        && batch.getTableLocks().tables().isEmpty()
+        && (batch.getTableLocks().tables().isEmpty() || mayBlockLockers())
         && locks.moveBeforeBatch(home)) {
       return Requirement.ANALYSIS;
     }
@@ -213,6 +213,13 @@ public final class LeasePlacement implements HomePlacement {
   public boolean takesExplicitLocks() {
     return !current.lockedTables().isEmpty()
         && (locksExplicitly || (mayCallRoutine && current.isOpaque() && getLeasedTables().isAll()));
+  }
+
+  @Override
+  public boolean mayBlockLockers() {
+    return transaction.wasIdleAfterWrite()
+        && !transaction.runsAtReadCommitted()
+        && locks.holdsLocksIn(leases.getLease().tables().union(leases.getDrainedTables()));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.lazyrep.dispatcher.replay;
 
 import io.lazyrep.dispatcher.model.Batch;
 import io.lazyrep.dispatcher.routing.ReplicaConnection;
+import io.lazyrep.dispatcher.transaction.HomePlacement;
 import io.lazyrep.dispatcher.transaction.SessionContext;
 import io.lazyrep.dispatcher.transaction.Transaction;
 
@@ -35,12 +36,16 @@ public final class Repeatability {
 
   /**
    * Whether a replay can repeat the transaction. A pinned session's cursors do not roll back. No
-   * replay follows an explicit lock, because a waiter would get that lock in between.
+   * replay follows an explicit lock, or a write that lockers can be waiting for, because a waiter
+   * would get that lock in between.
    */
   public static boolean canReplay(SessionContext session, Transaction transaction) {
     ReplicaConnection pinned = session.getPinnedReplica();
+    HomePlacement placement = transaction.findPlacement();
     return transaction.findAbortError() == null
         && !transaction.history.holdsExplicitLocks()
+        // A replay that has begun has released the locks already.
+        && (placement == null || transaction.awaitsReplay() || !placement.mayBlockLockers())
         && (pinned == null
             ? transaction.history.isRepeatable()
             : pinned.isServing() && transaction.history.isBeforeSnapshot());

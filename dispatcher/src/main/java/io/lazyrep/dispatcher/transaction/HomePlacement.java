@@ -59,6 +59,12 @@ public interface HomePlacement {
   /** Whether it has made the writers of a table go home itself. */
   boolean leasesTables();
 
+  /**
+   * Whether its client has paused after a write at snapshot isolation, and so may rely on that
+   * row's lock, while the table is leased or drained for other lockers.
+   */
+  boolean mayBlockLockers();
+
   /** Returns the replica for its next attempt, or null if any will do or the home is lost. */
   @Nullable ReplicaConnection findReplica();
 

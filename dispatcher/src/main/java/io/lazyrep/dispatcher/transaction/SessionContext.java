@@ -400,7 +400,10 @@ public final class SessionContext implements SessionAnalyses.NameContext {
     prefersHome = true;
   }
 
-  /** Makes its next execution of {@code batch}, which is a whole transaction, start at home. */
+  /**
+   * Makes its next transaction that starts with {@code batch} run at home, and at READ COMMITTED
+   * lease all tables.
+   */
   public void recordFailedMove(Batch batch) {
     failedMoveShapeHash = OptionalInt.of(batch.hashShapes());
   }

@@ -29,6 +29,12 @@ final class DynamicLockCheck {
   /** Whether a checked statement can have left a deferred trigger, or a portal with dynamic SQL. */
   private boolean mayResumeCheckedCode;
 
+  /** Whether a statement whose code shows a lock can have opened a cursor. */
+  private boolean mayHavePlannedCursor;
+
+  /** Whether a checked statement can have opened a cursor, or a portal with dynamic SQL. */
+  private boolean mayHaveCheckedCursor;
+
   /** Whether the statement whose replies arrive is checked. */
   private boolean isActive;
 
@@ -45,7 +51,7 @@ final class DynamicLockCheck {
    *
    * @param reach null for code that earlier statements have left
    */
-  Runnable addStatement(CodeIndex.@Nullable Reach reach) {
+  Runnable addStatement(CodeIndex.@Nullable Reach reach, boolean mayOpenCursor) {
     if (reach == null) {
       boolean isChecked = mayResumeCheckedCode;
       return () -> isActive = isChecked;
@@ -54,7 +60,18 @@ final class DynamicLockCheck {
         reach.lockUse().executesData()
             || !(reach.takesLocks(isReadOnly) || reach.mayFireLockingCode(isReadOnly));
     mayResumeCheckedCode |= isChecked && reach.mayWrite();
+    mayHavePlannedCursor |= !isChecked && mayOpenCursor;
+    mayHaveCheckedCursor |= isChecked && (mayOpenCursor || reach.lockUse().executesData());
     return () -> isActive = isChecked;
+  }
+
+  /**
+   * As {@link #addStatement}. A {@code FETCH} runs the code for which its cursor has leased tables.
+   */
+  Runnable addFetch(CodeIndex.@Nullable Reach reach) {
+    return mayHavePlannedCursor && !mayHaveCheckedCursor
+        ? () -> isActive = false
+        : addStatement(reach, false);
   }
 
   /** Whether {@code text}, which a routine has parsed, takes a lock that no analysis has shown. */

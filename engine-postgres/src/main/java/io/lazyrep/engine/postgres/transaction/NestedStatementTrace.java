@@ -151,7 +151,10 @@ final class NestedStatementTrace {
       beginWatch(effects);
     } else {
       // SET CONSTRAINTS runs the code of earlier statements.
-      start(effects, profile.kind() == StatementKind.SET ? null : reach);
+      start(
+          effects,
+          profile.kind() == StatementKind.SET ? null : reach,
+          profile.kind() == StatementKind.FETCH);
     }
   }
 
@@ -170,13 +173,17 @@ final class NestedStatementTrace {
 
   /** Does nothing unless {@link #require} was called. */
   void start() {
-    start(SessionEffects.NONE, null);
+    start(SessionEffects.NONE, null, false);
   }
 
-  private void start(SessionEffects effects, CodeIndex.@Nullable Reach reach) {
+  private void start(SessionEffects effects, CodeIndex.@Nullable Reach reach, boolean isFetch) {
     if (routines == null) {
       return;
     }
+    boolean mayOpenCursor =
+        effects.mayOpenCursor()
+            || routines.effects().mayOpenCursor()
+            || backend.code.privateEffects.mayOpenCursor();
     endWatch();
     isStarted = true;
     backend
@@ -184,7 +191,8 @@ final class NestedStatementTrace {
         .enqueue("SELECT pg_catalog.upper(lazyrep_internal.start_trace())")
         .thenAccept(
             result -> minSeverityIndex = SEVERITIES.indexOf(result.getOnlyRow().getString(0)))
-        .thenRun(lockCheck.addStatement(reach));
+        .thenRun(
+            isFetch ? lockCheck.addFetch(reach) : lockCheck.addStatement(reach, mayOpenCursor));
     if (effects.mayAssignMessageLevel()
         || routines.effects().mayAssignMessageLevel()
         || backend.code.privateEffects.mayAssignMessageLevel()) {
