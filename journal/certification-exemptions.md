@@ -20,7 +20,7 @@ The backend lists its locks before the first query and at the end. Each leased t
 | the lists show | certified |
 |---|---|
 | Only leading locks, which exclude row lockers wherever the transaction can have written or locked a row | Nothing |
-| Leading locks that admit row lockers, or rows in other members of the tree | Its row keys, and other table locks |
+| Leading locks that admit row lockers, or any use of other members of the tree | Its row keys, and other table locks |
 | A later lock that excludes writers or maintenance, a rollback that can have released a leading one, DDL or `TRUNCATE` | Every access since the snapshot |
 
 ## The exemptions
@@ -58,9 +58,9 @@ The backend lists its locks before the first query and at the end. Each leased t
 | Row locks in the WAL | The lock list and the catalogs. **New**: it also runs under a table lock that admits row lockers. |
 | The catalogs at the end of DDL | **New**: `40001` for a table that is newer than the snapshot. |
 
-Two decisions still read the text of code, and count dynamic SQL as a match: whether a transaction at snapshot isolation can reach a locking
-clause, and whether one at `READ COMMITTED` can update a row or upsert with a condition. Both only add a lock marker. The alternative is a
-search of the WAL at each such commit.
+The lock markers still depend on the text of code: whether a transaction can reach a locking clause, whether it can update a row or upsert with a
+condition, and whether a trigger can skip its row. That misses a locking clause in a policy, and a trigger that returns `NEW` for only some
+deletions. The alternative is a search of the WAL at each such commit.
 
 ## Wrong guesses
 

@@ -14,16 +14,18 @@ from support.cluster import Cluster
 from support.sql import execute, try_execute_all
 
 TOUCH_FUNCTION = "CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.updated_at := now(); RETURN NEW; END'"
+SKIP_FUNCTION = """CREATE FUNCTION skip_equal() RETURNS trigger LANGUAGE plpgsql
+    AS 'BEGIN IF NEW IS DISTINCT FROM OLD THEN RETURN NEW; END IF; RETURN NULL; END'"""
 LOCK_BY_UPSERT = "INSERT INTO shows (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET capacity = 0 WHERE false"
 LOCK_BY_UPDATE = "UPDATE shows SET capacity = capacity WHERE id = 1"
 SELL_TICKET = "INSERT INTO tickets SELECT '%s' WHERE (SELECT count(*) FROM tickets) < 1"
-CASES = [("touch", LOCK_BY_UPSERT), ("suppress_redundant_updates_trigger", LOCK_BY_UPDATE)]
+CASES = [("touch", LOCK_BY_UPSERT), ("skip_equal", LOCK_BY_UPDATE), ("suppress_redundant_updates_trigger", LOCK_BY_UPDATE)]
 
 
 @pytest.fixture(scope="module")
 def cluster():
     with Cluster() as started_cluster:
-        started_cluster.retry_transaction(TOUCH_FUNCTION)
+        started_cluster.retry_transaction(f"{TOUCH_FUNCTION}; {SKIP_FUNCTION}")
         yield started_cluster
 
 

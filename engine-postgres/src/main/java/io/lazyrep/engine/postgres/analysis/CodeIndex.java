@@ -59,6 +59,11 @@ public final class CodeIndex {
       return takesLocks && (!isReadOnly || lockUse.locksTable());
     }
 
+    /** Whether it, the code that it names, a trigger or dynamic SQL can run a locking clause. */
+    public boolean mayReachLockingClause() {
+      return takesLocks || executesData || lockUse.mayFireLockingCode();
+    }
+
     /** A read-only transaction fires no trigger. */
     public boolean mayFireLockingCode(boolean isReadOnly) {
       return !isReadOnly && lockUse.mayFireLockingCode();

@@ -237,29 +237,38 @@ final class ConflictKeyBuilder {
    * the rows that were written through the view after the snapshot.
    */
   private void addSwitchedViews(List<CaptureEvent> events) {
-    Set<String> queriedTables = new HashSet<>();
-    Map<TableName, Set<String>> newSourcesByView = new HashMap<>();
+    Set<Long> queriedOids = new HashSet<>();
+    Map<TableName, Set<Long>> newSourcesByView = new HashMap<>();
     for (CaptureEvent event : events) {
-      String rootName = catalog.findRootName(event.relationOid());
-      if (rootName != null && event.kind() == CaptureEvent.QUERIED_TABLE) {
-        queriedTables.add(rootName);
-      } else if (rootName != null && event.kind() == CaptureEvent.VIEW_SOURCE) {
+      if (event.kind() == CaptureEvent.QUERIED_TABLE) {
+        queriedOids.add(event.relationOid());
+      } else if (event.kind() == CaptureEvent.VIEW_SOURCE) {
         newSourcesByView
             .computeIfAbsent(event.getTableName(), view -> new HashSet<>())
-            .add(rootName);
+            .add(event.relationOid());
       }
     }
     for (CaptureEvent event : events) {
       long oid = event.relationOid();
       if (event.kind() == CaptureEvent.TABLE_LOCK && catalog.isView(oid)) {
         TableName view = Objects.requireNonNull(catalog.findName(oid));
-        Set<String> removedSources = new HashSet<>(catalog.listViewSources(oid));
-        removedSources.removeAll(newSourcesByView.getOrDefault(view, Set.of()));
-        if (!Collections.disjoint(removedSources, queriedTables)) {
+        // The new definition has locked its own relations like a query.
+        Set<Long> newSources = newSourcesByView.getOrDefault(view, Set.of());
+        if (!Collections.disjoint(
+            listRootNames(catalog.listViewSources(oid), newSources),
+            listRootNames(queriedOids, newSources))) {
           lockTable(view.toString(), snapshotVersion);
         }
       }
     }
+  }
+
+  private Set<String> listRootNames(Set<Long> oids, Set<Long> excludedOids) {
+    return oids.stream()
+        .filter(oid -> !excludedOids.contains(oid))
+        .map(catalog::findRootName)
+        .filter(Objects::nonNull)
+        .collect(Collectors.toSet());
   }
 
   /**
@@ -396,10 +405,10 @@ final class ConflictKeyBuilder {
         (rootName, access) -> {
           access.sharedKeys.removeAll(access.exclusiveKeys);
           if (!access.unwrittenRowKeys.isEmpty()) {
-            access.sharedKeys.add(LockMarker.getUnwrittenRowKey(rootName));
-          }
-          if (access.needsMarker || !access.unwrittenRowKeys.isEmpty()) {
             access.sharedKeys.add(LockMarker.getKey(rootName));
+          }
+          if (access.needsMarker) {
+            access.sharedKeys.add(LockMarker.getExplicitKey(rootName));
           }
           tables.add(
               new TableAccess(

@@ -110,18 +110,17 @@ public final class Catalog {
     return getLinks().isView(rootName);
   }
 
-  /** Lists the root names that the view {@code oid} reaches, also through other views. */
-  public Set<String> listViewSources(long oid) {
-    Set<String> names = new HashSet<>();
+  /** Lists the relations that the view {@code oid} names, also through other views. */
+  public Set<Long> listViewSources(long oid) {
+    Set<Long> oids = new HashSet<>();
     Deque<Long> pendingOids = new ArrayDeque<>(relations.get(oid).relation().sourceOids());
     while (!pendingOids.isEmpty()) {
       long sourceOid = pendingOids.remove();
-      String name = findRootName(sourceOid);
-      if (name != null && names.add(name)) {
+      if (oids.add(sourceOid) && isView(sourceOid)) {
         pendingOids.addAll(relations.get(sourceOid).relation().sourceOids());
       }
     }
-    return names;
+    return oids;
   }
 
   /** Returns the root name of the tree that has the table {@code name}, or else {@code name}. */

@@ -8,6 +8,7 @@ import io.lazyrep.core.writeset.TableAccess;
 import io.lazyrep.core.writeset.Writeset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
@@ -108,8 +109,13 @@ public final class LeasedWritesets {
             .toList());
   }
 
-  /** Records the {@link LockMarker} of each of {@code tables}. */
-  public static Writeset addLockMarkers(Writeset writeset, TableSet tables) {
+  /**
+   * Records the {@link LockMarker} of each of {@code tables}.
+   *
+   * @param hasExplicitLocks whether a table can have locks that no reference key covers
+   */
+  public static Writeset addLockMarkers(
+      Writeset writeset, TableSet tables, Predicate<String> hasExplicitLocks) {
     if (tables.isEmpty() || InjectedFault.SKIP_LOCK_MARKER.isEnabled()) {
       return writeset;
     }
@@ -120,7 +126,9 @@ public final class LeasedWritesets {
               table,
               TableAccess.Mode.REFERENCE,
               UNCHECKED,
-              new long[] {LockMarker.getKey(table)},
+              hasExplicitLocks.test(table)
+                  ? new long[] {LockMarker.getKey(table), LockMarker.getExplicitKey(table)}
+                  : new long[] {LockMarker.getKey(table)},
               NO_KEYS));
     }
     return writeset.withTables(accesses);

@@ -29,8 +29,7 @@ final class LockHistory {
       }
       for (long key : access.sharedKeys()) {
         newKeys.put(key, version);
-        lastLockVersion =
-            key == LockMarker.getUnwrittenRowKey(access.table()) ? version : lastLockVersion;
+        lastLockVersion = key == LockMarker.getKey(access.table()) ? version : lastLockVersion;
       }
     }
   }

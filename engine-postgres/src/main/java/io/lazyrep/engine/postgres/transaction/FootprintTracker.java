@@ -70,6 +70,7 @@ final class FootprintTracker implements StatementTracker {
 
   private boolean mayRunReleaseLocks;
   private boolean hasOpaqueStatement;
+  private boolean mayReachLockingClause;
   private boolean mayChangeRows;
   private boolean mayUpsertConditionally;
   private boolean mayHaveOpenedCursor;
@@ -163,6 +164,7 @@ final class FootprintTracker implements StatementTracker {
     if (reach != null && canRunCode) {
       // No index has the actions of rules, or the temporary routines of a pinned session.
       boolean hasUnindexedCode = start.isPinned() || routines.hasRule();
+      mayReachLockingClause |= hasUnindexedCode || reach.mayReachLockingClause();
       mayChangeRows |= hasUnindexedCode || reach.lockUse().mayChangeRows();
       mayUpsertConditionally |= hasUnindexedCode || reach.lockUse().mayUpsertConditionally();
     }
@@ -296,8 +298,16 @@ final class FootprintTracker implements StatementTracker {
             checked,
             TableSet.copyOf(lockClauseTables)
                 .union(finalLocks.rowLocked())
-                .filter(home.getLeasedTables()::contains))
+                .filter(home.getLeasedTables()::contains),
+            this::mayHaveExplicitLocks)
         : checked;
+  }
+
+  /** The backend's lock list does not tell a locking clause from the check of a foreign key. */
+  private boolean mayHaveExplicitLocks(String table) {
+    return mayReachLockingClause
+        || lockClauseTables.contains(table)
+        || services.getDatabase().getCatalog().hasCrossTypeReferences(table);
   }
 
   /**

@@ -22,7 +22,8 @@ final class LeadingLocks {
    * The tables, by root name, whose every lock that excludes writers has preceded the snapshot.
    *
    * @param withoutRowConflicts those whose locks have also excluded the row lockers of each member
-   *     in which the transaction can have written or locked a row
+   *     in which the transaction can have written or locked a row, and cover each member that it
+   *     has read
    * @param withRowConflicts the others, whose row keys need certification
    */
   record Tables(TableSet withoutRowConflicts, TableSet withRowConflicts) {
@@ -87,29 +88,36 @@ final class LeadingLocks {
         .thenAccept(locks -> leadingLocks = locks.relations());
   }
 
+  private Set<Long> listOidsThatBlock(String mode) {
+    return leadingLocks.stream()
+        .filter(lock -> lock.blocksMode(mode))
+        .map(RelationLock::oid)
+        .collect(Collectors.toSet());
+  }
+
   Tables listTables() {
     if (finalLocks.isEmpty()) {
       return Tables.NONE;
     }
     Catalog current = catalog.get();
     Set<RelationLock> leading = Set.copyOf(leadingLocks);
-    Set<Long> exclusiveOids =
-        leading.stream()
-            .filter(lock -> lock.blocksMode("RowShareLock"))
-            .map(RelationLock::oid)
-            .collect(Collectors.toSet());
+    Set<Long> exclusiveOids = listOidsThatBlock("RowShareLock");
+    Set<Long> protectedOids = listOidsThatBlock("RowExclusiveLock");
     Set<String> lockedRoots = new HashSet<>();
     Set<String> lateRoots = new HashSet<>();
     Set<String> rowRoots = new HashSet<>();
     for (RelationLock lock : finalLocks) {
       String rootName = current.findRootName(lock.oid());
-      if (rootName == null || lock.mode().equals("AccessShareLock")) {
+      boolean isQuery = lock.mode().equals("AccessShareLock");
+      if (rootName == null || (isQuery && protectedOids.contains(lock.oid()))) {
         continue;
       }
       if (exclusiveOids.contains(lock.oid())
           || (lock.blocksMode("RowExclusiveLock") && leading.contains(lock))) {
         lockedRoots.add(rootName);
-      } else if (!lock.mode().equals("RowShareLock") && !lock.mode().equals("RowExclusiveLock")) {
+      } else if (!isQuery
+          && !lock.mode().equals("RowShareLock")
+          && !lock.mode().equals("RowExclusiveLock")) {
         lateRoots.add(rootName);
       } else if (current.findTable(lock.oid()) != null) {
         rowRoots.add(rootName);

@@ -91,13 +91,11 @@ final class VersionTracker implements StatementTracker {
       lockClauseTables = lockClauseTables.union(tables);
       keyShareTables = keyShareTables.union(tables);
     } else if (reach != null && profile.canRunCode()) {
-      CodeIndex.LockUse use = reach.lockUse();
       // No index has the temporary routines and views of a pinned session.
-      boolean hasUnknownCode = reach.executesData() || start.isPinned();
-      if (reach.takesLocks() || use.mayFireLockingCode() || hasUnknownCode) {
+      if (reach.mayReachLockingClause() || start.isPinned()) {
         lockClauseTables = TableSet.ALL;
       }
-      if (use.mayShareKeys() || hasUnknownCode) {
+      if (reach.lockUse().mayShareKeys() || reach.executesData() || start.isPinned()) {
         keyShareTables = TableSet.ALL;
       }
     }

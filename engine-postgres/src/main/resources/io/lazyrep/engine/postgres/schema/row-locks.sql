@@ -20,32 +20,52 @@ BEGIN
     RETURN lazyrep_set_config(parameter_name, pg_current_wal_insert_lsn()::text, true);
 END $$;
 
--- Whether a write can have locked a row of the table and skipped it. A BEFORE trigger can do that, and so can
--- ON CONFLICT, which fetches that row through a unique index. The fetch counters can only be too high: they
--- include recent transactions.
-CREATE OR REPLACE FUNCTION lazyrep_internal.can_skip_locked_rows(table_id oid, may_upsert boolean) RETURNS boolean
+-- The BEFORE triggers for the updates and deletions of rows. The server locks each row before it calls them.
+CREATE OR REPLACE VIEW lazyrep_internal.locking_triggers AS
+    SELECT tgrelid AS table_id, tgfoid AS function_id, tgtype & 8 <> 0 AS fires_on_delete
+    FROM pg_trigger WHERE tgtype & 3 = 3 AND tgtype & 24 <> 0;
+
+-- Whether ON CONFLICT can have locked a row, which it fetches through a unique index. The fetch counters can only be
+-- too high: they include recent transactions.
+CREATE OR REPLACE FUNCTION lazyrep_internal.has_unique_fetches(table_id oid) RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = table_id AND tgtype & 3 = 3 AND tgtype & 24 <> 0)
-        OR (may_upsert AND EXISTS (SELECT FROM pg_index
-            WHERE indrelid = table_id AND indisunique AND pg_stat_get_xact_tuples_fetched(indexrelid) > 0));
+    RETURN EXISTS (SELECT FROM pg_index
+        WHERE indrelid = table_id AND indisunique AND pg_stat_get_xact_tuples_fetched(indexrelid) > 0);
 END $$;
 
--- Whether the transaction can have locked a row without a locking clause on its table. At READ COMMITTED, any
--- write skips a locked row that fails its recheck.
+-- Whether the transaction can have locked a row without a locking clause on its table. A trigger or ON CONFLICT can
+-- skip the write of a locked row. At READ COMMITTED, any write skips a locked row that fails its recheck.
 CREATE OR REPLACE FUNCTION lazyrep_internal.may_have_skipped_rows(table_id oid) RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
     RETURN current_setting('transaction_isolation') <> 'repeatable read'
-        OR lazyrep_internal.can_skip_locked_rows(table_id, true);
+        OR EXISTS (SELECT FROM lazyrep_internal.locking_triggers t WHERE t.table_id = may_have_skipped_rows.table_id)
+        OR lazyrep_internal.has_unique_fetches(table_id);
 END $$;
 
--- The tables that the transaction has written, and for which can_skip_locked_rows holds.
+-- Whether a trigger function is known not to skip its row: it returns only NEW or OLD, and assigns neither as a whole.
+-- NEW is null in a deletion.
+CREATE OR REPLACE FUNCTION lazyrep_internal.keeps_every_row(function_id oid, fires_on_delete boolean) RETURNS boolean
+LANGUAGE plpgsql STABLE SET standard_conforming_strings = on AS $$
+BEGIN
+    RETURN (SELECT CASE WHEN lanname IN ('c', 'internal')
+        THEN prosrc ~ '^(moddatetime|autoinc|insert_username|lo_manage|tsvector_update_trigger_by(id|column))$'
+        ELSE lanname = 'plpgsql'
+            AND prosrc !~* '\mreturn\M(?!\s+(new|old|coalesce\s*\(\s*new\s*,\s*old\s*\))\s*;)'
+            AND prosrc !~* '\m(new|old)"?\s*(:?=|/\*|--)|\minto\s+(strict\s+)?"?(new|old)\M(?!"?\.)|\malias\s+for\M'
+            AND (NOT fires_on_delete OR prosrc ~* '\mreturn\s+(old|coalesce)\M') END
+    FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid = function_id) IS TRUE;
+END $$;
+
+-- The tables in which a trigger or, with may_upsert, ON CONFLICT can have skipped a write of the transaction.
 CREATE OR REPLACE FUNCTION lazyrep_internal.list_skipping_tables(may_upsert boolean) RETURNS SETOF bigint
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN QUERY SELECT relation_id::bigint FROM lazyrep_internal.own_locks
-    WHERE may_write_rows AND lazyrep_internal.can_skip_locked_rows(relation_id, may_upsert);
+    WHERE may_write_rows AND ((may_upsert AND lazyrep_internal.has_unique_fetches(relation_id)) OR (
+        SELECT bool_or(NOT lazyrep_internal.keeps_every_row(function_id, fires_on_delete))
+        FROM lazyrep_internal.locking_triggers WHERE table_id = relation_id));
 END $$;
 
 -- Returns the table locks of this transaction as events. If it can hold row locks, the last event

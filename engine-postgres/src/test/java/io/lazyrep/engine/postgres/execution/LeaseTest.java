@@ -87,10 +87,12 @@ class LeaseTest extends SharedReplica {
     Writeset writeOnly = plainWriter.finishWithoutCommit();
 
     long marker = LockMarker.getKey(SEATS);
-    assertThat(listKeys(writeset, TableAccess::exclusiveKeys)).containsExactly(marker);
+    long explicitMarker = LockMarker.getExplicitKey(SEATS);
+    assertThat(listKeys(writeset, TableAccess::exclusiveKeys))
+        .containsExactly(marker, explicitMarker);
     assertThat(listKeys(lockOnly, TableAccess::sharedKeys))
-        .containsExactlyInAnyOrder(marker, LockMarker.getUnwrittenRowKey(SEATS));
-    assertThat(listKeys(lockAndWrite, TableAccess::sharedKeys)).containsExactly(marker);
+        .containsExactlyInAnyOrder(marker, explicitMarker);
+    assertThat(listKeys(lockAndWrite, TableAccess::sharedKeys)).containsExactly(explicitMarker);
     assertThat(listKeys(writeOnly, TableAccess::sharedKeys)).isEmpty();
   }
 
