@@ -11,4 +11,7 @@ snapshot's before `pg_dump` had its locks.
 from the snapshot on would let the import succeed, but would block the source's `TRUNCATE`, and the queries behind it, for hours. The cost
 is one query, and a repeated import after such a change.
 
-**Test.** `test_import_empties_truncated_table.py`.
+A model that retested this replaced a column instead, which keeps the file, and got NULL in every row. The check, also that of a piped table, now covers
+the names of the columns.
+
+**Tests.** `test_import_empties_truncated_table.py`, `test_import_empties_replaced_column.py`.

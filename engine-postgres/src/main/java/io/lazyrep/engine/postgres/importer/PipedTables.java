@@ -31,8 +31,8 @@ public final class PipedTables {
       """
       BEGIN
         LOCK TABLE ONLY %s IN ACCESS SHARE MODE;
-        IF NOT EXISTS (SELECT FROM pg_class WHERE oid = %d AND relfilenode = pg_relation_filenode(%s)) THEN
-          RAISE 'it was truncated, rewritten or replaced after the snapshot; repeat the import';
+        IF NOT EXISTS (SELECT FROM pg_class c WHERE oid = %d AND oid = %s::regclass AND %s) THEN
+          RAISE 'it was truncated, altered or replaced after the snapshot; repeat the import';
         END IF;
       END""";
 
@@ -77,7 +77,12 @@ public final class PipedTables {
         jobCount,
         table -> {
           String name = table.name().toSql();
-          String check = REQUIRE_SAME_FILE.formatted(name, table.oid(), SqlText.quoteLiteral(name));
+          String check =
+              REQUIRE_SAME_FILE.formatted(
+                  name,
+                  table.oid(),
+                  SqlText.quoteLiteral(name),
+                  SourceDatabase.HAS_CURRENT_STORAGE);
           copier.readRows(
               source.getPrograms(),
               source.getSnapshotImport() + "; DO " + SqlText.quoteLiteral(check),

@@ -52,6 +52,17 @@ public final class SourceDatabase implements AutoCloseable {
       "json_to_recordset(:'server_defaults')"
           + " defaults (setrole oid, setting_name text, setting_value text, affects_results boolean)";
 
+  /**
+   * Whether the snapshot's row {@code c} of pg_class has the current file and column names. Queries
+   * resolve names in the current catalog, and would find a newer file or column empty.
+   */
+  static final String HAS_CURRENT_STORAGE =
+      """
+      (c.relfilenode = pg_relation_filenode(c.oid) AND NOT EXISTS (
+        SELECT FROM pg_attribute WHERE CASE WHEN attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+          THEN attname::text <> (pg_identify_object_as_address(c.tableoid, c.oid, attnum)).object_names[3] END
+          AND attrelid = c.oid))""";
+
   private static final int MAX_LOCK_ATTEMPTS = 60;
 
   private static final String BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
@@ -316,8 +327,8 @@ public final class SourceDatabase implements AutoCloseable {
   }
 
   /**
-   * Follows a dump of {@code tables}, given as SQL names. Throws if one has another file than in
-   * the snapshot, which would find it empty, as would the comparison with the source.
+   * Follows a dump of {@code tables}, given as SQL names. Throws unless each {@link
+   * #HAS_CURRENT_STORAGE}, because the comparison with the source would agree with a wrong dump.
    */
   public void requireSameFiles(List<String> tables) throws IOException {
     if (snapshotId == null) {
@@ -331,12 +342,12 @@ public final class SourceDatabase implements AutoCloseable {
               """
               SELECT name FROM unnest(%s) name WHERE NOT EXISTS (
                 SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-                WHERE c.oid = to_regclass(name) AND relfilenode = pg_relation_filenode(c.oid)
+                WHERE c.oid = to_regclass(name) AND %s
                   AND ARRAY[nspname::text, relname::text] = parse_ident(name))"""
-                  .formatted(formatTextArray(tables)));
+                  .formatted(formatTextArray(tables), HAS_CURRENT_STORAGE));
       if (!changedTables.isEmpty()) {
         throw new IOException(
-            "cannot copy table %s: it was truncated, rewritten or replaced after the snapshot; repeat the import"
+            "cannot copy table %s: it was truncated, altered or replaced after the snapshot; repeat the import"
                 .formatted(changedTables.get(0)));
       }
     }
