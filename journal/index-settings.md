@@ -31,6 +31,11 @@ index, or one whose predicate can depend on the zone, is not checked for a lost 
 Sending the writer's path with its rows looked symmetric, but replicas run the function as the table's owner. Any writer could then select
 code for the owner to run, and so could any role through its own stored default. Only the owner's and the database's count.
 
+Two first guesses were wrong, as a model that retested them showed. The path was used only after an error, as in 0.2.0, but a comparison of `citext` silently
+finds the operator of `text`, and a partial unique index sold a seat twice (`test_applier_resolves_operator_in_pg_catalog.py`). Every table whose index calls a client's
+function now gets it at once. And the stored defaults came before the table's schema, which gave a tenant's table the helper of `public`
+(`test_applier_prefers_default_path_to_table_schema.py`). A session whose own path selects yet another function still gets wrong keys on other replicas.
+
 ## The test
 
 Running each suite a second time outside UTC would have doubled it. Instead, the sources of all import tests are in Europe/Berlin. The helpers

@@ -96,6 +96,7 @@ def outcomes():
         delete_data(cluster, "replica-2")
         cluster.run_command("cluster", "up")
         cluster.run_command("verify")
+        result["failed builds"] = re.findall(r"index (\S+) is kept as in the backup", read_log(cluster, "replica-2"))
         result["rebuild"] = observe_replica(cluster, 2)
         cluster.run_command("cluster", "down")
         with Cluster(replicas=1, dispatchers=1) as restored:
@@ -113,3 +114,7 @@ def test_indexes_keep_their_keys(outcomes, operation, schema):
 @pytest.mark.parametrize("operation", ["restore", "rebuild"])
 def test_damaged_indexes_are_rebuilt_in_default_time_zone(outcomes, operation):
     assert outcomes[operation]["payments"] == (2, 1)
+
+
+def test_no_build_fails(outcomes):
+    assert outcomes["failed builds"] == []

@@ -310,6 +310,10 @@ BEGIN
         UPDATE pg_attribute SET attgenerated = ''
         WHERE attrelid = table_id AND attnum = ANY (copied_columns);
     END IF;
+    -- Without its path, a function of an index can find another operator or overload, and raise no error.
+    IF EXISTS (SELECT FROM pg_index WHERE indrelid = table_id AND concat(indexprs, indpred) ~ ':(op)?funcid [0-9]{5}') THEN
+        settings := settings || jsonb_build_object('search_path', lazyrep_internal.build_search_path(table_id));
+    END IF;
     LOOP
         BEGIN
             result := lazyrep_internal.run_as(saved.relowner, settings, statement, argument, is_query);

@@ -24,14 +24,22 @@ BEGIN
 END $$;
 
 -- The search_path for the functions of a table's expressions. They run as its owner, so no other role's
--- default may select their code.
+-- default may select their code. If no default names the table's schema, its writers probably put that first.
 CREATE OR REPLACE FUNCTION lazyrep_internal.build_search_path(table_id oid) RETURNS text
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (
-        SELECT concat_ws(', ', 'pg_catalog', lazyrep_internal.find_stored_setting(relowner, 'search_path'),
-            lazyrep_internal.find_stored_setting('0', 'search_path'), relnamespace::regnamespace, 'public', 'pg_temp')
-        FROM pg_class WHERE oid = table_id);
+        SELECT concat_ws(', ', 'pg_catalog',
+            CASE WHEN NOT EXISTS (
+                SELECT FROM regexp_matches(stored_path, '"((?:[^"]|"")*)"|([^[:space:],]+)', 'g') entry,
+                    coalesce(replace(entry[1], '""', '"'), lower(entry[2])) name
+                WHERE name = nspname::text OR (name = '$user' AND nspname = pg_get_userbyid(relowner)))
+            THEN quote_ident(nspname) END,
+            nullif(stored_path, ''), 'public', 'pg_temp')
+        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
+            concat_ws(', ', lazyrep_internal.find_stored_setting(relowner, 'search_path'),
+                lazyrep_internal.find_stored_setting('0', 'search_path')) stored_path
+        WHERE c.oid = table_id);
 END $$;
 
 CREATE OR REPLACE FUNCTION lazyrep_internal.get_default_index_settings(table_id oid) RETURNS jsonb
@@ -74,9 +82,11 @@ END $$;
 
 CREATE OR REPLACE FUNCTION lazyrep_internal.rebuild_index(index_id oid, overrides jsonb DEFAULT NULL)
 RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    -- A subquery of the call would keep the indexes of pg_index in use.
+    table_id oid := (SELECT indrelid FROM pg_index WHERE indexrelid = index_id);
 BEGIN
-    PERFORM lazyrep_internal.run_index_build((SELECT indrelid FROM pg_index WHERE indexrelid = index_id),
-        format('REINDEX INDEX %s', index_id::regclass), overrides);
+    PERFORM lazyrep_internal.run_index_build(table_id, format('REINDEX INDEX %s', index_id::regclass), overrides);
 END $$;
 
 -- Whether a checksum of `fields`, over the table's rows that meet each of `conditions`, differs between

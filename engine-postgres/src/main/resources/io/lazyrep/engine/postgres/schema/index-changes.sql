@@ -198,6 +198,10 @@ BEGIN
         UPDATE lazyrep_internal.index_changes c SET state = 'committed' WHERE c.change_id = publish_index.change_id;
         RETURN;
     END IF;
+    -- The definition qualifies the name of every function and operator of a client.
+    IF strpos(definition, '.') > 0 THEN
+        settings := settings || jsonb_build_object('search_path', lazyrep_internal.build_search_path(table_id));
+    END IF;
     BEGIN
         PERFORM lazyrep_internal.apply_ddl(settings, statement, true);
     EXCEPTION WHEN OTHERS OR assert_failure THEN
@@ -209,9 +213,7 @@ BEGIN
         -- rejects a dead row.
         PERFORM set_config('lazyrep_internal.indexed_tables', ARRAY[table_id::text]::text, true);
         PERFORM set_config('lazyrep_internal.fallible_tables', ARRAY[table_id::text]::text, true);
-        PERFORM lazyrep_internal.apply_ddl(
-            settings || jsonb_build_object('search_path', lazyrep_internal.build_search_path(table_id)),
-            statement, false);
+        PERFORM lazyrep_internal.apply_ddl(settings, statement, false);
     END;
 END $$;
 
