@@ -76,6 +76,9 @@ record CaptureEvent(
   /** A table that is locked in a weaker mode, by {@code LOCK TABLE} or by any other statement. */
   static final char WEAK_TABLE_LOCK = 'x';
 
+  /** Accompanies the lock of a table that a locking clause or a foreign key's check has used. */
+  static final char ROW_SHARE_LOCK = 'y';
+
   /** A table that a transaction with DDL or a truncation may have read through its snapshot. */
   static final char QUERIED_TABLE = 'q';
 
@@ -155,6 +158,10 @@ record CaptureEvent(
         || kind == FOR_NO_KEY_UPDATE
         || kind == FOR_SHARE
         || kind == FOR_KEY_SHARE;
+  }
+
+  boolean isWeakTableLock() {
+    return kind == WEAK_TABLE_LOCK || kind == ROW_SHARE_LOCK;
   }
 
   boolean hasTextImages() {

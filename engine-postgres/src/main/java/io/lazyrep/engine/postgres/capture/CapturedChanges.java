@@ -166,7 +166,7 @@ public final class CapturedChanges {
    */
   public boolean isEmpty() {
     return !isLarge()
-        && events.stream().allMatch(event -> event.kind() == CaptureEvent.WEAK_TABLE_LOCK)
+        && events.stream().allMatch(CaptureEvent::isWeakTableLock)
         && callEffects.getSequenceBounds().isEmpty();
   }
 
@@ -181,7 +181,7 @@ public final class CapturedChanges {
     for (CaptureEvent event : events) {
       if (!event.isRowWrite()
           && !event.isRowLock()
-          && event.kind() != CaptureEvent.WEAK_TABLE_LOCK
+          && !event.isWeakTableLock()
           && event.kind() != CaptureEvent.MAINTENANCE_LOCK
           && event.kind() != CaptureEvent.TABLE_LOCK
           && event.kind() != CaptureEvent.ACCESS_EXCLUSIVE_LOCK

@@ -92,6 +92,7 @@ final class ConflictKeyBuilder {
   private final Map<String, Access> accesses = new LinkedHashMap<>();
   private final MemberLocks memberLocks;
   private final ExplicitLocks explicitLocks;
+  private final LongOpenHashSet rowShareOids = new LongOpenHashSet(0);
   private final List<CaptureEvent> keyedEvents = new ArrayList<>();
   private final IdentityHashMap<byte[], RowImage> derivedRecords = new IdentityHashMap<>(0);
 
@@ -121,7 +122,9 @@ final class ConflictKeyBuilder {
       addCreatedTables(events);
     }
     for (CaptureEvent event : events) {
-      if (event.kind() == CaptureEvent.MAINTENANCE_LOCK) {
+      if (event.kind() == CaptureEvent.ROW_SHARE_LOCK) {
+        rowShareOids.add(event.relationOid());
+      } else if (event.kind() == CaptureEvent.MAINTENANCE_LOCK) {
         Optional.ofNullable(catalog.findRootName(event.relationOid()))
             .ifPresent(this::addMaintenanceKey);
       }
@@ -442,7 +445,11 @@ final class ConflictKeyBuilder {
         event.kind() == CaptureEvent.FOR_KEY_SHARE
             ? explicitLocks.keyShareTables()
             : explicitLocks.lockClauseTables();
-    access.needsMarker |= event.first() != null && clauseTables.contains(table.rootName());
+    // If the tables of a locking clause are unknown, the backend's locks narrow them.
+    access.needsMarker |=
+        event.first() != null
+            && (clauseTables.names().contains(table.rootName())
+                || (clauseTables.isAll() && rowShareOids.contains(table.oid())));
     if (event.kind() == CaptureEvent.FOR_UPDATE) {
       addReferenceableKeys(table, oldRecord, access.exclusiveKeys);
     } else if (event.kind() == CaptureEvent.FOR_KEY_SHARE

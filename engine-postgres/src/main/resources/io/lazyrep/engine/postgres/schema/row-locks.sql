@@ -95,6 +95,10 @@ BEGIN
             WHEN locked.blocks_maintenance THEN 'm' WHEN is_writer THEN 'x' END;
         CONTINUE WHEN kind IS NULL;
         RETURN NEXT;
+        IF is_writer AND locked.may_lock_rows THEN
+            kind := 'y';
+            RETURN NEXT;
+        END IF;
         IF locked.blocks_writers AND locked.relkind IN ('r', 'p', 'v') THEN
             locked_tables := locked_tables || relation_id;
         END IF;

@@ -83,7 +83,7 @@ class LeaseTest extends SharedReplica {
     updater.query("SELECT FROM seats WHERE id = 2 FOR UPDATE", increment(2));
     Writeset lockAndWrite = updater.finishWithoutCommit();
     TestSession.Transaction plainWriter = session.begin();
-    plainWriter.query(increment(2));
+    plainWriter.query("DO 'BEGIN PERFORM FROM orders FOR UPDATE; END'", increment(2));
     Writeset writeOnly = plainWriter.finishWithoutCommit();
 
     long marker = LockMarker.getKey(SEATS);
