@@ -19,4 +19,8 @@ at the login. The binding is also a part of the keys of the dispatcher's caches.
 
 A renaming of the current role also no longer fails the session's statements. The cost is one map lookup for each transaction.
 
-The test is `roles/test_set_role_follows_name_to_other_tenant.py`.
+A model that tested this fix found two more paths by name. A replay repeats the text of `SET ROLE`, so it now counts as different
+if a global schema change has followed the original: such a transaction gets `40001`. A routine's `RESET ROLE` takes the backend's
+own reset value, so it gets `0A000` at once if that is not the session's initial role.
+
+The tests are `roles/test_set_role_follows_name_to_other_tenant.py` and `roles/test_role_is_resolved_by_name_again.py`.

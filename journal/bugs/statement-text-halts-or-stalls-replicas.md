@@ -14,4 +14,8 @@ the checks at run time. The second gives `0A000`, but only to code that has both
 A scratch program ran 55 parsers of the dispatcher and the agent on texts of repeated random fragments. It found the quadratic scan
 of `SET CONSTRAINTS`, and that the lexer compiled a regular expression for each `U&'...'` string. It found no other stack overflow.
 
-The tests are `protocol/test_statement_text_halts_or_stalls_replicas.py` and `protocol/test_extreme_requests.py`.
+That program missed private methods. A model that tested this fix stalled a dispatcher for 36 s with a word of 80 KB, in a regular
+expression of `TransactionHistory`. It, and two others that could backtrack likewise, are now linear.
+
+The tests are `protocol/test_statement_text_halts_or_stalls_replicas.py`, `protocol/test_long_word_stalls_dispatcher.py` and
+`protocol/test_extreme_requests.py`.

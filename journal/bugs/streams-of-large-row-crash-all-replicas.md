@@ -20,4 +20,7 @@ bound the text.
 that ends inside a row closes its connection without an error that the consumer could read. A dispatcher of 0.2.0 gets whole
 messages, without this bound, until it is upgraded.
 
-The test is `change_stream/test_streams_of_large_row_crash_all_replicas.py`.
+The first version had the server format 50 values in one row. A model that tested it made that backend take 1,430 MB, so each value
+now has a row of its own.
+
+The tests are `change_stream/test_streams_of_large_row_crash_all_replicas.py` and `test_stream_batch_exhausts_server_memory.py`.

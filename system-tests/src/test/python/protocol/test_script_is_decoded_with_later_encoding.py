@@ -22,6 +22,8 @@ SCRIPTS = [
     ("UTF8", f"{INSERT}; SELECT set_config('client_encoding', 'WIN1252', false); {INSERT}; RESET ALL; {INSERT}"),
     ("UTF8", f"BEGIN; SAVEPOINT s; {TO_LATIN1}; ROLLBACK TO s; {INSERT}; {TO_LATIN1}; {INSERT}; COMMIT; {INSERT}"),
     ("UTF8", f"BEGIN; SET LOCAL client_encoding = 'LATIN1'; {INSERT}; COMMIT; {INSERT}"),
+    ("UTF8", f"SELECT set_config('CLIENT_ENCODING', 'LATIN1', false); {INSERT}"),
+    ("UTF8", f"DO $$ BEGIN SET NAMES 'LATIN1'; END $$; {INSERT}"),
     ("UTF8", f"BEGIN; {TO_LATIN1}; ROLLBACK; {INSERT}")]
 
 

@@ -35,9 +35,12 @@ public final class TransactionHistory {
 
   private static final Pattern VOLATILE_RESULT =
       Pattern.compile(
-          "\\b(now|nextval|random|timeofday|pg_backend_pid|\\w*(_timestamp|uuid|txid|xact_id)\\w*)\\s*\\("
+          "\\b(now|nextval|random|timeofday|pg_backend_pid|(?=\\w*?(_timestamp|uuid|txid|xact_id))\\w++)\\s*+\\("
               + "|\\b((current_|local)time|returning\\b)",
           Pattern.CASE_INSENSITIVE);
+
+  private static final Pattern ROLE_PARAMETER =
+      Pattern.compile("\\brole\\b", Pattern.CASE_INSENSITIVE);
 
   private enum State {
     /** No result depends on a snapshot yet. */
@@ -108,6 +111,17 @@ public final class TransactionHistory {
                 hasRows(entry.output())
                     && entry.batch().getStatements().stream()
                         .anyMatch(TransactionHistory::isVolatile));
+  }
+
+  /** Whether a statement can have taken a role by its name, which a replay resolves again. */
+  public boolean mayAssignRole() {
+    return entries.stream()
+        .flatMap(entry -> entry.batch().getStatements().stream())
+        .filter(
+            statement ->
+                statement.kind() == StatementKind.SET
+                    || statement.statement().text().contains("set_config"))
+        .anyMatch(statement -> ROLE_PARAMETER.matcher(statement.statement().text()).find());
   }
 
   /** Whether its statements are unlikely to hold a lock that their replay would wait for. */

@@ -240,6 +240,7 @@ public final class TransactionReplay implements Attempt.Listener {
       }
     } else if (completion.outcome() instanceof Outcome.Open open
         && results.matchesHistory(messages)
+        && !mayHaveOtherRole(source)
         && freshness.checkResult(source, history.createReplay(), completion.snapshotVersion())) {
       hedgedExecution = null;
       transaction.completeReplay(source, freshness);
@@ -253,6 +254,18 @@ public final class TransactionReplay implements Attempt.Listener {
     } else {
       rejectReplay();
     }
+  }
+
+  /** Whether a role that the history takes by its name can be another one in {@code replay}. */
+  private boolean mayHaveOtherRole(Attempt replay) {
+    long originalVersion =
+        Math.max(transaction.getSnapshotVersion(), transaction.getAttempt().getStartVersion());
+    // A change of roles is global. The scope of a change that no barrier has reported is unknown.
+    boolean mayHaveGlobalChange =
+        cluster.versions().getGlobalSchemaVersion() > originalVersion
+            || replay.getReplica().getSchemaVersion()
+                > Math.max(originalVersion, cluster.versions().getSchemaVersion());
+    return mayHaveGlobalChange && history.mayAssignRole();
   }
 
   private void rejectReplay() {

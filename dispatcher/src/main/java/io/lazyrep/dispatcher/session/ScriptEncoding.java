@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScriptEncoding {
   private static final Pattern SETTING_WORDS =
-      Pattern.compile("client_encoding|\\b(names|all)\\b", Pattern.CASE_INSENSITIVE);
+      Pattern.compile(
+          "client_encoding|\\b(set|local|session)\\s++names\\b|\\breset\\s++all\\b",
+          Pattern.CASE_INSENSITIVE);
 
   private final ClientEncoding initial;
 
@@ -35,8 +37,9 @@ final class ScriptEncoding {
     mayHaveChanged =
         switch (statement.kind()) {
           case ROLLBACK_TO -> true;
-          case SET -> SETTING_WORDS.matcher(text).find();
-          default -> text.contains("client_encoding");
+          // These can have megabytes of data.
+          case DML -> text.contains("client_encoding");
+          default -> SETTING_WORDS.matcher(text).find();
         };
   }
 

@@ -16,7 +16,7 @@ public final class LockLimits {
   private static final Pattern DURATION =
       Pattern.compile(
           "\\s*\\+?((?i:0x\\p{XDigit}+|0o[0-7]+|0b[01]+|(?:\\d++\\.?\\d*|\\.\\d+)(?:e[+-]?\\d+)?))"
-              + "\\s*(us|ms|s|min|h|d|)\\s*");
+              + "\\s*+(us|ms|s|min|h|d|)\\s*+");
   private static final Map<String, Double> NANOS_PER_UNIT =
       Map.of("us", 1e3, "ms", 1e6, "", 1e6, "s", 1e9, "min", 6e10, "h", 3.6e12, "d", 8.64e13);
 

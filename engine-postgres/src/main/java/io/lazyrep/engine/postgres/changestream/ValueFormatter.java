@@ -152,33 +152,32 @@ final class ValueFormatter {
         .enqueue(statementsByType.computeIfAbsent(type, ValueFormatter::createQuery), parameters)
         .thenAccept(
             result -> {
-              Row texts = result.getOnlyRow();
               for (int index = 0; index < cells.size(); index++) {
                 Cell cell = cells.get(index);
-                if (!texts.isNull(index)) {
-                  cell.values()[cell.index()] = TupleValue.of(texts.getBytes(index));
+                Row text = result.rows().get(index);
+                if (!text.isNull(0)) {
+                  cell.values()[cell.index()] = TupleValue.of(text.getBytes(0));
                 }
               }
             });
   }
 
   /**
-   * The parameters are the values and then their limits, above which a text is null. Unlike a cast
-   * to text, {@code concat} calls the type's output function.
+   * The parameters are the values and then their limits, above which a text is null. Each value has
+   * a row of its own, so the server holds one text at a time. Unlike a cast to text, {@code concat}
+   * calls the type's output function.
    */
   private static String createQuery(String type) {
-    String results =
+    String rows =
         IntStream.rangeClosed(1, VALUES_PER_STATEMENT)
             .mapToObj(
                 number ->
-                    "CASE WHEN octet_length(v%1$s) <= $%2$s::int THEN v%1$s END"
-                        .formatted(number, VALUES_PER_STATEMENT + number))
+                    "($%s::%s, $%s::int)".formatted(number, type, VALUES_PER_STATEMENT + number))
             .collect(Collectors.joining(", "));
-    String texts =
-        IntStream.rangeClosed(1, VALUES_PER_STATEMENT)
-            .mapToObj(number -> "concat($%1$s::%2$s) AS v%1$s".formatted(number, type))
-            .collect(Collectors.joining(", "));
-    return "SELECT " + results + " FROM (SELECT " + texts + " OFFSET 0) texts";
+    return "SELECT CASE WHEN octet_length(text) <= max_length THEN text END FROM ("
+        + "SELECT concat(value) AS text, max_length FROM (VALUES "
+        + rows
+        + ") cells (value, max_length) OFFSET 0) texts";
   }
 
   /** Returns null unless the text of the type is trivial. */

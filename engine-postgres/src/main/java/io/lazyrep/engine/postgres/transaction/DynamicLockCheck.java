@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class DynamicLockCheck {
   /** The query with which the server checks a foreign key. It is a part of a write. */
   private static final Pattern FOREIGN_KEY_CHECK =
-      Pattern.compile("SELECT 1 FROM .* OPERATOR\\(.* FOR KEY SHARE OF x\\b");
+      Pattern.compile("SELECT 1 FROM (?>.*? OPERATOR\\().* FOR KEY SHARE OF x\\b");
 
   private final Supplier<CodeIndex> codeIndex;
   private final SessionVariables variables;

@@ -148,11 +148,11 @@ public final class SettingTracker {
 
   /** Returns null if a routine can reset the parameter {@code name}. */
   public @Nullable SqlError findResetRefusal(String name) {
-    return state.startupParameters().containsKey(name) && !ClientSettings.isTransient(name)
+    return lacksResetValue(name)
         ? SqlError.ofUnsupported(
             "a routine cannot reset \""
                 + name
-                + "\", because it is a startup parameter of the session",
+                + "\", because it is a startup parameter of the session, or names a role that has lost its name",
             "Send RESET as a statement of its own, or give the routine a SET clause.")
         : null;
   }
@@ -272,11 +272,25 @@ public final class SettingTracker {
             || ClientSettings.isTransient(change.name()));
   }
 
-  /** The backend would reset it to its own default, and not to the client's startup value. */
   private boolean resetsStartupParameter(SettingChange change) {
-    return change.isReset()
-        && state.startupParameters().containsKey(change.name())
-        && !ClientSettings.isTransient(change.name());
+    return change.isReset() && lacksResetValue(change.name());
+  }
+
+  /** Whether code with {@code effects} can reset the role to another one than the session's. */
+  boolean mayResetToWrongRole(SessionEffects effects) {
+    return effects.getNestedChanges().stream()
+        .anyMatch(
+            change -> change.name().equals(ClientSettings.ROLE) && resetsStartupParameter(change));
+  }
+
+  /** Whether the backend would reset {@code name} to another value than the session's first one. */
+  private boolean lacksResetValue(String name) {
+    if (state.startupParameters().containsKey(name)) {
+      return !ClientSettings.isTransient(name);
+    }
+    RoleDirectory.Role role =
+        name.equals(ClientSettings.ROLE) ? roles.get().findInitialRole(state) : null;
+    return role != null && (role.isDropped() || !role.name().equals(state.findResetValue(name)));
   }
 
   /** Keeps the backend from the sessions that would notice a parameter which was not reported. */

@@ -166,6 +166,9 @@ final class TransactionEffects {
     if (profile.canRunCode()
         && (profile.effects().hasDynamicSql()
             || routines.effects().hasDynamicSql()
+            // The probe at the commit would refuse it only after that role has read rows.
+            || getSettingTracker().mayResetToWrongRole(profile.effects())
+            || getSettingTracker().mayResetToWrongRole(routines.effects())
             || start.isPinned())) {
       trace.require(routines);
     }
