@@ -8,6 +8,8 @@ pytest.register_assert_rewrite("support")
 
 from support.cluster import Cluster  # noqa: E402
 from support.cluster_pool import ClusterPool  # noqa: E402
+from support.imports import Source  # noqa: E402
+from support.indexes import TIME_ZONE  # noqa: E402
 
 TEST_TIMEOUT_SECONDS = 480
 
@@ -21,6 +23,12 @@ def limit_duration():
     signal.alarm(TEST_TIMEOUT_SECONDS)
     yield
     signal.alarm(0)
+
+
+@pytest.fixture(autouse=True)
+def import_outside_utc(request, monkeypatch):
+    if request.path.parent.name == "imports":
+        monkeypatch.setattr(Source, "time_zone", TIME_ZONE)
 
 
 @pytest.fixture

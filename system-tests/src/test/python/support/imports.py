@@ -10,7 +10,7 @@ import psycopg2
 import pytest
 
 from support.cluster import LAUNCHER, Cluster
-from support.indexes import CREATE_ZONE_PROBE, INSERT_ZONE_PROBE, TIME_ZONE
+from support.indexes import CREATE_ZONE_PROBE, INSERT_ZONE_PROBE
 from support.sql import execute
 from support.waiting import wait_until
 
@@ -29,12 +29,15 @@ def get_program_path(name):
 class Source:
     """A PostgreSQL server with the database `tickets`, inside the work directory of `cluster`."""
 
+    # That of a cluster, for the tests that compare the two. conftest.py changes it for the tests of imports.
+    time_zone = "UTC"
+
     def __init__(self, cluster, settings=None, encoding="UTF8", name="source"):
         self.directory = f"{cluster.work_directory}/{name}"
         self.port = cluster.reserve_port()
         self.encoding = encoding
         self.settings = dict(port=self.port, listen_addresses="127.0.0.1", unix_socket_directories="",
-                             wal_level="logical", shared_buffers="32MB", timezone=TIME_ZONE) | (settings or {})
+                             wal_level="logical", shared_buffers="32MB", timezone=self.time_zone) | (settings or {})
         self.uri = f"postgresql://postgres@127.0.0.1:{self.port}/{DATABASE}"
 
     def __enter__(self):
