@@ -343,7 +343,7 @@ class BenchmarkTest {
   @Test
   void refusesToDropAnApplicationsTable() {
     POSTGRES.execute("CREATE TABLE orders AS SELECT 1 AS id");
-    assertThat(executeOnSale(2, "--scale 1")).contains("table orders has rows");
+    assertThat(executeOnSale(2, "--scale 1")).contains("did not create table orders");
     assertThat(executeOnSale(2, "--skip-load")).contains("needs a complete earlier load");
     assertThat(executeOnSale(2, "--scale 0"))
         .contains("--scale must be from 1 to 100000, but is 0");
