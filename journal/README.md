@@ -7,6 +7,7 @@ its time, and can name settings that no longer exist. The [manual](../README.md#
 ## Measurements
 
 - [Where the time goes in the on-sale](where-the-time-goes.md)
+- [What the fixes of release 0.3.0 cost the on-sale](cost-of-0.3.0-fixes.md)
 - [Goodput on separate machines](goodput-on-separate-machines.md)
 - [Baseline](baseline.md)
 - [What the correctness fixes cost the on-sale](correctness-cost.md)
@@ -37,6 +38,7 @@ its time, and can name settings that no longer exist. The [manual](../README.md#
 
 ## Dispatchers, routing and caches
 
+- [One request fails only itself](request-isolation.md)
 - [Admission control](admission-control.md)
 - [Cold nodes](cold-nodes.md)
 - [A dispatcher in the replica's process](combined-roles.md) (not adopted)
@@ -89,6 +91,8 @@ its time, and can name settings that no longer exist. The [manual](../README.md#
 - [Commit in place, and READ COMMITTED on the replica](commit-in-place.md)
 - [Contended rows](contention.md)
 - [Drains that keep the locks of other replicas](drains.md)
+- [When certification is skipped](certification-exemptions.md)
+- [Lease state belongs to an epoch](lease-epochs.md)
 - [The home lease](home-lease.md)
 - [The home replica, READ COMMITTED and moves](home-replica.md) (partly replaced by the lease)
 - [The lease in the dispatcher](lease-in-the-dispatcher.md)
@@ -111,6 +115,8 @@ its time, and can name settings that no longer exist. The [manual](../README.md#
 - [Listed extensions](listed-extensions.md)
 - [The log owns roles and grants](local-roles.md)
 - [Migrations under the lease](migrations-under-the-lease.md)
+- [A snapshot must not outlive its locks](snapshots-and-schema-changes.md)
+- [The settings of a client's index expressions](index-settings.md)
 - [Object ids from the log, final at creation](object-ids.md)
 - [Replicating DDL on stock PostgreSQL](postgres-ddl.md)
 - [Replayed DDL, dangling references and the order of triggers](replayed-ddl-and-trigger-order.md)
