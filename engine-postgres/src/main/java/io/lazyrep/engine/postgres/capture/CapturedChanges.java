@@ -32,6 +32,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What a transaction has written and locked. It no longer needs the transaction's connection. */
 public final class CapturedChanges {
+  /**
+   * It has the keys of SHARE UPDATE EXCLUSIVE locks. No client can create a table in its schema.
+   */
+  public static final String MAINTENANCE_TABLE = "lazyrep_internal.maintenance";
+
   /** The intermediate state of {@link #buildWriteset}. */
   private record Draft(
       Changes changes,

@@ -53,9 +53,6 @@ import org.jspecify.annotations.Nullable;
 final class ConflictKeyBuilder {
   private static final long MAINTENANCE_SEED = 2;
 
-  /** No client can create a table in this schema. */
-  private static final String MAINTENANCE_TABLE = "lazyrep_internal.maintenance";
-
   /** Selects the images whose key records one query can compute. */
   record ImageSource(long tableOid, Step.IndexSettings settings) {}
 
@@ -346,7 +343,9 @@ final class ConflictKeyBuilder {
     if (!isExclusive(rootName)) {
       getAccess(rootName).raiseToWrite();
       // A key of the table itself would abort a validation that outlasts the conflict window.
-      getAccess(MAINTENANCE_TABLE).exclusiveKeys.add(Hashing.hash(MAINTENANCE_SEED, rootName));
+      getAccess(CapturedChanges.MAINTENANCE_TABLE)
+          .exclusiveKeys
+          .add(Hashing.hash(MAINTENANCE_SEED, rootName));
     }
   }
 

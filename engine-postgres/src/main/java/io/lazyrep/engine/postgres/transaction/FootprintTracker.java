@@ -277,6 +277,11 @@ final class FootprintTracker implements StatementTracker {
       // Each lock function has returned only after the previous holders were applied.
       boolean isAdvisoryLock = access.table().equals(CallEffects.ADVISORY_LOCK_TABLE);
       boolean isOrdered = keepsLocks && isNativeReadLock(access, nativeTables);
+      if (keepsLocks && access.table().equals(CapturedChanges.MAINTENANCE_TABLE)) {
+        // The lock's table is leased, so the backend has waited for the previous holders.
+        accesses.add(access.withUncheckedKeys());
+        continue;
+      }
       accesses.add(
           isAdvisoryLock || isOrdered ? access.withStableSinceVersion(appliedVersion) : access);
       String rootName = services.getDatabase().getCatalog().getRootName(access.table());
