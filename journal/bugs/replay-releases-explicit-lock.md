@@ -23,7 +23,9 @@ previous holders before the statement returns, as it did for a locking clause, s
 - `SET TRANSACTION ISOLATION LEVEL` after `LOCK TABLE` gets `0A000` if it changes the level. One server accepts it. An attempt keeps its
   level, and a second attempt cannot take an exclusive lock while the first has it. `40001` would have come at every retry.
 
-**Open.** A move after a lost conflict still releases the locks of plain writes, unless their client has [paused](paused-writer-loses-row-lock.md).
+**Open.** At `READ COMMITTED` under a lease of all tables, the lock of a trigger counts only if an analysis has shown it. Counting every write made
+concurrent transactions with `ANALYZE` fail, whose conflict a replay hides.
+A move after a lost conflict still releases the locks of plain writes, unless their client has [paused](paused-writer-loses-row-lock.md).
 
 **Tests.** `test_move_releases_row_lock.py`, `test_isolation_change_releases_table_lock.py`, and `lock_overlap` in `lazyrep check`.
 In one run of 12 s each with `--models row-locks`, 0.2.0 had 58 overlaps and 75 aborts in 1,018 transactions. With the fix there were none and 223 in 1,361.

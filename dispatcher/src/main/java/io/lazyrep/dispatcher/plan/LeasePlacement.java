@@ -76,8 +76,8 @@ public final class LeasePlacement implements HomePlacement {
   /** Whether the current batch asks for a lock itself. */
   private boolean locksExplicitly;
 
-  /** Whether it has a statement that can run a routine, and is no schema change. */
-  private boolean mayCallRoutine;
+  /** Whether it can run a routine whose tables have no prediction, as with dynamic SQL. */
+  private boolean mayRunUnknownCode;
 
   /** Whether other writers must wait for its end, because it would lose to them. */
   private boolean excludesWriters;
@@ -212,7 +212,7 @@ public final class LeasePlacement implements HomePlacement {
    */
   public boolean takesExplicitLocks() {
     return !current.lockedTables().isEmpty()
-        && (locksExplicitly || (mayCallRoutine && current.isOpaque() && getLeasedTables().isAll()));
+        && (locksExplicitly || (mayRunUnknownCode && getLeasedTables().isAll()));
   }
 
   @Override
@@ -477,7 +477,7 @@ public final class LeasePlacement implements HomePlacement {
   private BatchPlan planBatch(Batch batch, boolean finish) {
     analysisVersion = cluster.versions().getCommittedVersion();
     hasLockingClause = batch.locksRows();
-    mayCallRoutine = false;
+    mayRunUnknownCode = false;
     locksExplicitly = hasLockingClause || indirectLocks.locksRows();
     int resolvedCount = indirectLocks.countResolvedStatements(batch);
     List<BatchPlanner.StatementFacts> statements = new ArrayList<>(batch.getStatementCount());
@@ -486,8 +486,11 @@ public final class LeasePlacement implements HomePlacement {
           Objects.requireNonNullElse(
               session.getAnalyses().findAnalysis(statement), Analysis.UNKNOWN);
       locksExplicitly |= statement.kind() == StatementKind.LOCK;
-      mayCallRoutine |= statement.kind() != StatementKind.DDL && statement.takesSnapshot();
       boolean isResolved = statements.size() < resolvedCount;
+      mayRunUnknownCode |=
+          mayRunRoutine(statement)
+              && (!isResolved || analysis.tables() == null)
+              && indirectLocks.getFootprint(statement).isAll();
       statements.add(
           new BatchPlanner.StatementFacts(
               statement,
@@ -538,6 +541,15 @@ public final class LeasePlacement implements HomePlacement {
     handoverTarget = replica;
     isHandoverDue = true;
     return true;
+  }
+
+  private boolean mayRunRoutine(ParsedStatement statement) {
+    return switch (statement.kind()) {
+      case DDL, TRUNCATE, MAINTENANCE, PREPARE -> false;
+      // Once all tables are leased, a plain write no longer waits for its analysis.
+      case DML -> !transaction.runsAtReadCommitted();
+      default -> statement.takesSnapshot();
+    };
   }
 
   private boolean isHomeIdle() {
