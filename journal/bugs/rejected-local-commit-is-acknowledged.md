@@ -9,7 +9,7 @@ Found by a model that tested clients. A transaction wrote a permanent table, and
 `CREATE TABLE` gives the table a row in `pg_seclabel`, which the server drops with it. A parameter would not do, because the referenced table can be
 older than a `RESET ALL`.
 
-**Not covered.** The clause is found in the statement's text, so a comment between its words hides it. The commit also rebuilds the indexes of the
+**Not covered.** The clause is found in the statement's text, so the same words in a literal count too. The commit also rebuilds the indexes of the
 emptied tables; no error of that step is known.
 
 **Cost (reasoned).** One catalog query in a commit with both permanent and temporary changes.

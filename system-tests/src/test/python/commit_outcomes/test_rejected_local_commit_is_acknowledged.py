@@ -21,6 +21,7 @@ CASES = {
     "added_key": ([CARTS, "CREATE TEMP TABLE items (cart_id int)"],
                   [ORDER, "ALTER TABLE items ADD FOREIGN KEY (cart_id) REFERENCES carts"], "0A000"),
     "routine": ([], [ORDER, f"DO 'BEGIN {CARTS}; {ITEMS} ON COMMIT DROP; END'"], "0A000"),
+    "comments": ([], [ORDER, CARTS.replace("COMMIT DELETE ", "COMMIT/* a /* b */ */DELETE -- c\n"), ITEMS], "0A000"),
     "no_permanent_write": ([], [CARTS, ITEMS], "0A000"),
     "equal_clauses": ([], [ORDER, CARTS, f"{ITEMS} ON COMMIT DELETE ROWS"], None),
     "replaced_parent": ([CARTS, "DROP TABLE carts"], [ORDER, "CREATE TEMP TABLE carts (id int PRIMARY KEY)", ITEMS], None),

@@ -10,6 +10,7 @@ import contextlib
 
 import pytest
 
+from support.known_issues import known_issue
 from support.sql import execute, execute_all, try_execute
 
 SCHEMA = """
@@ -24,13 +25,24 @@ EXPECTED_OUTCOMES = {
 }
 
 
-@pytest.mark.cluster(dispatchers=1)
-@pytest.mark.parametrize("uses_worker", [True, False])
-def test_routine_reads_no_stale_value(shared_cluster, uses_worker):
-    shared_cluster.retry_transaction(SCHEMA)
-    with (contextlib.closing(shared_cluster.connect(replica=1)) as reader,
-          contextlib.closing(shared_cluster.connect(replica=2)) as writer):
-        if uses_worker:
-            execute(reader, f"SET {'force_parallel_mode' if reader.server_version < 160000 else 'debug_parallel_query'} = on")
+def check_reads(cluster, parallel_mode):
+    cluster.retry_transaction(SCHEMA)
+    with contextlib.closing(cluster.connect(replica=1)) as reader, contextlib.closing(cluster.connect(replica=2)) as writer:
+        name = "force_parallel_mode" if reader.server_version < 160000 else "debug_parallel_query"
+        execute(reader, f"SET {name} = {parallel_mode}")
         execute_all(writer, "BEGIN; SELECT nextval('order_ids') FROM generate_series(1, 100)", "ROLLBACK")
-        assert {sql: try_execute(reader, sql) for sql in EXPECTED_OUTCOMES} == EXPECTED_OUTCOMES
+        outcomes = [try_execute(reader, sql) for sql in EXPECTED_OUTCOMES]
+        assert outcomes == list(EXPECTED_OUTCOMES.values()), f"outcomes: {outcomes}"
+
+
+@pytest.mark.cluster(dispatchers=1)
+@pytest.mark.parametrize("parallel_mode", ["on", "off"])
+def test_routine_reads_no_stale_value(shared_cluster, parallel_mode):
+    check_reads(shared_cluster, parallel_mode)
+
+
+@known_issue(r"outcomes: \[\(\[\(1,\)\], None\), ")
+@pytest.mark.cluster(dispatchers=1)
+def test_worker_in_regression_test_mode_reads_no_stale_value(shared_cluster):
+    """In that mode, the server omits the context line by which NestedStatementTrace recognizes a worker."""
+    check_reads(shared_cluster, "regress")

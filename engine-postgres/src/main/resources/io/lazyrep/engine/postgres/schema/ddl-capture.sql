@@ -244,7 +244,7 @@ BEGIN
             PERFORM set_config('lazyrep_internal.transaction_tables', concat_ws(' ',
                 current_setting('lazyrep_internal.transaction_tables', true), objid), true)
             FROM pg_event_trigger_ddl_commands() WHERE command_tag = TG_TAG;
-        ELSIF TG_TAG ~ '^CREATE TABLE' AND source ~* '\mon\s+commit\s+delete\s+rows\M' THEN
+        ELSIF TG_TAG ~ '^CREATE TABLE' AND source ~* replace('\mon commit delete rows\M', ' ', '(?:\s|/\*.*\*/|--[^\n\r]*)+') THEN
             -- For check_local_commit. No catalog records that clause, and the server drops a label with its table.
             INSERT INTO pg_seclabel SELECT objid, classid, 0, 'lazyrep', 'on commit delete rows'
             FROM pg_event_trigger_ddl_commands() WHERE command_tag = TG_TAG;
