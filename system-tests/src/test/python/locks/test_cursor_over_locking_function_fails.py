@@ -10,6 +10,7 @@ import contextlib
 
 import pytest
 
+from support.known_issues import known_issue
 from support.sql import try_execute_all
 
 SCHEMA = """CREATE TABLE seats (id int PRIMARY KEY); INSERT INTO seats VALUES (1);
@@ -39,5 +40,12 @@ def test_control_without_cursor(shared_cluster, level):
 
 def test_retry_succeeds_beside_cursor_over_other_code(shared_cluster):
     sqlstates = run_three_attempts(shared_cluster, "READ COMMITTED", "DECLARE prices CURSOR FOR SELECT get_price()",
+                                   "DECLARE claims CURSOR FOR SELECT claim_seat()", "FETCH claims")
+    assert None in sqlstates[:2], f"the attempts of a lone client have failed: {sqlstates}"
+
+
+@known_issue(r"the attempts of a lone client have failed: \['40001', '40001', '40001'\]")
+def test_retry_succeeds_beside_cursor_over_other_code_at_snapshot_isolation(shared_cluster):
+    sqlstates = run_three_attempts(shared_cluster, "REPEATABLE READ", "DECLARE prices CURSOR FOR SELECT get_price()",
                                    "DECLARE claims CURSOR FOR SELECT claim_seat()", "FETCH claims")
     assert None in sqlstates[:2], f"the attempts of a lone client have failed: {sqlstates}"
