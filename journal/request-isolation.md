@@ -24,7 +24,9 @@ result depend on the load. `ScanBudget` instead counts reads through the list of
 
 A wrong guess was a fixed budget for each text. A batch of 1 MB can have hundreds of short quadratic statements, so the budget
 grows with the length. Another was to count a token like a char: a text of 7,500 `SET CONSTRAINTS` still took 1.9 s on a busy core,
-because each token met a regular expression. A token now counts four steps.
+because each token met a regular expression. With four steps for a token and 64 for each char of the text, 3,000 of them
+still silenced a replica on an overloaded machine, in the seeded test. That scan is now linear, a token counts eight steps, and a
+char earns 24. The slowest text of that test fell from 958 ms of CPU time to 99 ms.
 
 ## Large rows in a stream
 

@@ -79,11 +79,6 @@ final class CodeWords {
   private static final Set<String> COMPARISONS = Set.of("=", "in");
   private static final Set<String> CONDITION_WORDS = Set.of("where", "on", "and", "or");
 
-  private static final List<ConstraintCommand> ANY_CONSTRAINT_COMMANDS =
-      List.of(
-          new ConstraintCommand(ConstraintCommand.UNKNOWN, true),
-          new ConstraintCommand(ConstraintCommand.UNKNOWN, false));
-
   private final Set<String> names = new HashSet<>();
   private final Set<String> settingNames = new HashSet<>(0);
   private final Set<ConstraintCommand> constraintCommands = new HashSet<>(0);
@@ -248,7 +243,7 @@ final class CodeWords {
             constraintCommands.addAll(
                 budget.runScan(
                     () -> ConstraintCommand.parse(budget.meterTokens(tokens), index),
-                    ANY_CONSTRAINT_COMMANDS));
+                    ConstraintCommand.ANY));
           }
         }
         case "immediate" -> traits.add(Trait.NAMES_IMMEDIATE_MODE);

@@ -16,6 +16,10 @@ public record ConstraintCommand(String name, boolean isDeferred) {
   /** Stands for any list of names. deferred-triggers.sql has the same value. */
   public static final String UNKNOWN = "*";
 
+  /** The effect of a command that was not read. */
+  static final List<ConstraintCommand> ANY =
+      List.of(new ConstraintCommand(UNKNOWN, true), new ConstraintCommand(UNKNOWN, false));
+
   private static final Pattern EXACT_NAME = Pattern.compile("\\w{1,63}");
 
   /**
@@ -24,11 +28,15 @@ public record ConstraintCommand(String name, boolean isDeferred) {
    */
   public static List<ConstraintCommand> parse(List<Token> tokens, int index) {
     List<String> names = new ArrayList<>();
+    Token previous = tokens.get(index);
     for (Token token : tokens.subList(index + 1, tokens.size())) {
       if (token.isWord("deferred") || token.isWord("immediate")) {
         boolean isDeferred = token.isWord("deferred");
         return (names.isEmpty() ? List.of(UNKNOWN) : names)
             .stream().map(name -> new ConstraintCommand(name, isDeferred)).toList();
+      } else if (previous.isWord("set") && token.isWord("constraints")) {
+        // The next command has begun. Reading on from each would take quadratic time.
+        return ANY;
       } else if (token.isSymbol(".") && !names.isEmpty()) {
         names.remove(names.size() - 1);
       } else if (token.isWord("all")) {
@@ -38,6 +46,7 @@ public record ConstraintCommand(String name, boolean isDeferred) {
       } else if (!token.isSymbol(",")) {
         names.add(UNKNOWN);
       }
+      previous = token;
     }
     return List.of(new ConstraintCommand(UNKNOWN, true));
   }

@@ -13,9 +13,9 @@ import java.util.function.Supplier;
  */
 final class ScanBudget {
   private static final long MIN_STEP_COUNT = 1 << 18;
-  private static final long MAX_STEP_COUNT = 1 << 23;
-  private static final long STEPS_PER_CHAR = 64;
-  private static final int STEPS_PER_TOKEN = 4;
+  private static final long MAX_STEP_COUNT = 1 << 22;
+  private static final long STEPS_PER_CHAR = 24;
+  private static final int STEPS_PER_TOKEN = 8;
   private static final int MAX_DEPTH = 64;
 
   private static final class ExhaustedException extends RuntimeException {
