@@ -93,7 +93,7 @@ def omit_text_tables(transactions):
 def test_stream_matches_postgres(monkeypatch, is_newest):
     settings = select_newest_postgres(monkeypatch) if is_newest else {}
     transactions = TRANSACTIONS + NEWEST_TRANSACTIONS * is_newest
-    with Cluster(dispatchers=1, settings=settings) as cluster, Source(cluster, {"timezone": "UTC"}) as server:
+    with Cluster(dispatchers=1, settings=settings) as cluster, Source(cluster) as server:
         cluster.retry_transaction("ALTER ROLE lazyrep REPLICATION")
         *expected, expected_binary = record_streams(server, transactions)
         *actual, actual_binary = record_streams(cluster, transactions)
