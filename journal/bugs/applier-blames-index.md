@@ -27,6 +27,7 @@ list accepted only below a client's function. XX000 now counts unless it is a fi
 cluster, because the server inlines it even for an invalid index. The fallback now prevents that inlining.
 
 **Cost.** Not measured: one more local round trip for each commit on a table with a fallible constraint, which includes an exclusion on `text`, and one scan of `pg_index` a second. A
-`REINDEX` in the applier delays that replica. A log in which 0.2.0 has accepted such a duplicate no longer replays.
+`REINDEX` in the applier delays that replica. A log in which 0.2.0 has accepted such a duplicate stops a replica that replays it.
+`restore` stores the row, and its cluster reports the index (`test_restore_stores_old_duplicate.py`).
 
 **Tests.** `test_disk_quota_disables_unique_index.py`, `test_replica_invalidates_index_unreported.py`.

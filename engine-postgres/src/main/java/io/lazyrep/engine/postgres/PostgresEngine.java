@@ -182,6 +182,7 @@ public final class PostgresEngine implements Engine {
             context.cluster().database());
     started.connector = connector;
     connector.setReplicaId(context.node().id());
+    connector.setStaging(!context.isReplica());
     if (server instanceof PostgresServer && isAloneOnItsHost()) {
       connector.setClientBackendListener(BackendPriority::lowerPriority);
     }

@@ -48,6 +48,7 @@ public final class Connector {
   private @Nullable CompletableFuture<Map<String, String>> serverDefaults;
   private String replicaId = "";
   private boolean isClosed;
+  private boolean isStaging;
 
   /** Connections belong to {@code eventLoop}, on which every method must be called. */
   public Connector(
@@ -140,6 +141,9 @@ public final class Connector {
     parameters.putAll(defaults);
     parameters.put("client_encoding", "UTF8");
     parameters.put("search_path", "pg_catalog,pg_temp");
+    if (isStaging) {
+      parameters.put("lazyrep_internal.is_staging", "on");
+    }
     parameters.put("standard_conforming_strings", "on");
     parameters.put("role", "none");
     parameters.put("default_transaction_isolation", "repeatable read");
@@ -200,5 +204,10 @@ public final class Connector {
   public void close() {
     isClosed = true;
     List.copyOf(channels).forEach(Channel::close);
+  }
+
+  /** Tells the superuser's later sessions that the engine belongs to no replica. */
+  public void setStaging(boolean staging) {
+    isStaging = staging;
   }
 }

@@ -25,6 +25,10 @@ END $$;
 CREATE OR REPLACE FUNCTION lazyrep_internal.can_blame_index(index_id oid, sql_state text) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
+    -- The log of 0.2.0 can have such a duplicate, which a restore must store. Replicas then start with the invalid index.
+    IF sql_state IN ('23505', '23P01') AND current_setting('lazyrep_internal.is_staging', true) = 'on' THEN
+        RETURN (SELECT coalesce(indexprs, indpred) IS NOT NULL FROM pg_index WHERE indexrelid = index_id);
+    END IF;
     RETURN lazyrep_internal.can_invalidate_index(index_id) AND CASE
         WHEN sql_state IN ('23505', '23P01') THEN lazyrep_internal.has_fallible_expression(index_id)
         WHEN sql_state = 'XX000' THEN (
