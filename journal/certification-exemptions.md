@@ -50,7 +50,7 @@ The backend lists its locks before the first query and at the end. Each leased t
 | A copy after a rewrite or `CREATE TABLE AS` | The server's rewrite event, or the table's absence from the catalog. **New** for a rewrite: the trial's row count. |
 | A copy without a rewrite | **New**: it is a query, and the trial counts the rows. |
 | A copy after `REFRESH` | The schema keys of the view. Unchanged. |
-| Dropped references | **New**: it is a query. A materialized view cannot be locked, so a concurrent `REFRESH` can still store the id of a dropped table. |
+| Dropped references | **New**: it is a query. A materialized view cannot be locked. One attempt to store a dropped id with a concurrent `REFRESH` did not succeed. |
 | References in a copied table | As its copy. |
 | The rows after `TRUNCATE` | The file is new, so they are the transaction's own. Unchanged. |
 | A bulk `COPY` | Its row count. Unchanged. |
@@ -60,7 +60,7 @@ The backend lists its locks before the first query and at the end. Each leased t
 
 The lock markers still depend on the text of code: whether a transaction can reach a locking clause, whether it can update a row or upsert with a
 condition, and whether a trigger can skip its row. That misses a locking clause in a policy, and a trigger that returns `NEW` for only some
-deletions. The alternative is a search of the WAL at each such commit.
+deletions (`test_unseen_lock_has_no_marker.py`, an expected failure). The alternative is a search of the WAL at each such commit.
 
 ## Wrong guesses
 

@@ -185,6 +185,7 @@ class HeldLockKeyTest extends SharedReplica {
     transaction.query("SELECT FROM parents WHERE id = %d FOR %s".formatted(id, mode));
     List<Long> keys = listKeys(transaction.finishWithoutCommit(), true);
     keys.remove((Long) LockMarker.getKey("public.parents"));
+    keys.remove((Long) LockMarker.getExplicitKey("public.parents"));
     assertThat(keys).hasSize(1);
     return keys.get(0);
   }
