@@ -285,6 +285,7 @@ DECLARE
     index_settings text := nullif(current_setting('lazyrep_internal.index_settings', true), '');
     settings jsonb := coalesce(
         nullif(index_settings, '{}')::jsonb, lazyrep_internal.find_pending_time_zone(table_id), '{}');
+    has_extended_path boolean := false;
     has_named_schemas boolean := false;
     checks_identity boolean := true;
     has_result boolean := false;
@@ -319,9 +320,11 @@ BEGIN
             result := lazyrep_internal.run_as(saved.relowner, settings, statement, argument, is_query);
             EXIT;
         EXCEPTION WHEN OTHERS OR assert_failure OR query_canceled THEN
-            IF SQLSTATE IN ('42883', '42P01', '42704') AND NOT settings ? 'search_path' THEN
-                -- A function can rely on the search_path of the client.
-                settings := settings || jsonb_build_object('search_path', lazyrep_internal.build_search_path(table_id));
+            IF SQLSTATE IN ('42883', '42P01', '42704') AND NOT has_extended_path THEN
+                -- A function can rely on the search_path of the client, which can have public although no default has.
+                has_extended_path := true;
+                settings := settings || jsonb_build_object('search_path',
+                    regexp_replace(lazyrep_internal.build_search_path(table_id), 'pg_temp$', 'public, pg_temp'));
             ELSIF SQLSTATE = '54000' AND NOT settings ? 'default_toast_compression'
                 AND (SELECT 'lz4' = ANY (enumvals) FROM pg_settings WHERE name = 'default_toast_compression')
             THEN

@@ -35,7 +35,7 @@ BEGIN
                     coalesce(replace(entry[1], '""', '"'), lower(entry[2])) name
                 WHERE name = nspname::text OR (name = '$user' AND nspname = pg_get_userbyid(relowner)))
             THEN quote_ident(nspname) END,
-            nullif(stored_path, ''), 'public', 'pg_temp')
+            coalesce(nullif(stored_path, ''), 'public'), 'pg_temp')
         FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
             concat_ws(', ', lazyrep_internal.find_stored_setting(relowner, 'search_path'),
                 lazyrep_internal.find_stored_setting('0', 'search_path')) stored_path
