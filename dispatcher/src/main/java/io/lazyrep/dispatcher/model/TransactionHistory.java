@@ -39,8 +39,9 @@ public final class TransactionHistory {
               + "|\\b((current_|local)time|returning\\b)",
           Pattern.CASE_INSENSITIVE);
 
+  /** After a dot, the word belongs to a custom parameter. */
   private static final Pattern ROLE_PARAMETER =
-      Pattern.compile("\\brole\\b", Pattern.CASE_INSENSITIVE);
+      Pattern.compile("(?<!\\.)\\brole\\b", Pattern.CASE_INSENSITIVE);
 
   private enum State {
     /** No result depends on a snapshot yet. */
