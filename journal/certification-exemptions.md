@@ -59,8 +59,8 @@ The backend lists its locks before the first query and at the end. Each leased t
 | The catalogs at the end of DDL | **New**: `40001` for a table that is newer than the snapshot. |
 
 The lock markers still depend on the text of code: whether a transaction can reach a locking clause, whether it can update a row or upsert with a
-condition, and whether a trigger can skip its row. That misses a locking clause in a policy, and a trigger that returns `NEW` for only some
-deletions (`test_unseen_lock_has_no_marker.py`, an expected failure). The alternative is a search of the WAL at each such commit.
+condition, and whether a trigger can skip its row. My first version missed a locking clause in a policy, and a trigger that returns `NEW` for only some
+deletions (`test_unseen_lock_has_no_marker.py`). A policy that locks only through a view or a routine is untested. The alternative is a search of the WAL at each such commit.
 
 ## Wrong guesses
 

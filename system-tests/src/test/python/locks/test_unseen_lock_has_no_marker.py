@@ -1,16 +1,15 @@
-"""A row lock that the text of the code does not show loses its conflict between the two isolation levels.
+"""A row lock in a policy, or of a skipped deletion, must keep its conflict between the two isolation levels.
 
 Trigger: seller A, at READ COMMITTED, locks the show and sells the last ticket. Seller B, with an older snapshot, locks the show,
 counts, inserts and updates the show. A's lock is a locking clause in a policy that its routine reaches, or a deletion that a
 trigger skips by returning NEW, which is null there.
-Cause: the lock markers depend on the words of routines, views and triggers. See journal/certification-exemptions.md.
+Former cause: the index of code had no policies, and any RETURN OLD made a deletion's trigger count as keeping its rows.
 """
 
 import contextlib
 
 import pytest
 
-from support.known_issues import known_issue
 from support.sql import execute_all, try_execute_all
 
 SCHEMA = """CREATE TABLE tickets (fan text); CREATE TABLE shows (id int PRIMARY KEY, sold int); INSERT INTO shows VALUES (1, 0);
@@ -37,7 +36,6 @@ def check_two_sales(cluster, first_lock):
     assert fans == [("A",)], f"holders of the only ticket: {fans}"
 
 
-@known_issue("holders of the only ticket")
 @pytest.mark.parametrize("first_lock", ["SELECT count_gates()", "DELETE FROM shows WHERE id = 1"])
 def test_last_ticket_is_sold_once(shared_cluster, first_lock):
     check_two_sales(shared_cluster, first_lock)

@@ -129,6 +129,10 @@ public final class CodeIndex {
         LATERAL (SELECT relname FROM lazyrep_internal.user_relations WHERE oid = ev_class OFFSET 0) v
       WHERE r.oid >= 16384
       UNION ALL
+      SELECT (SELECT relname::text FROM pg_class WHERE oid = polrelid),
+        CASE WHEN strpos(tree, ':strength 1 ') > 0 THEN 'FOR KEY SHARE' ELSE 'FOR SHARE' END
+      FROM pg_policy, concat(polqual, polwithcheck) tree WHERE strpos(tree, ':hasForUpdate true ') > 0
+      UNION ALL
       -- A column of a document can have such a type.
       SELECT typname::text, '(address tid)' FROM pg_type
       WHERE oid >= 16384 AND CASE WHEN typtype = 'd' OR (typtype = 'c' AND EXISTS (

@@ -45,7 +45,7 @@ BEGIN
 END $$;
 
 -- Whether a trigger function is known not to skip its row: it returns only NEW or OLD, and assigns neither as a whole.
--- NEW is null in a deletion.
+-- NEW is null in a deletion, so a trigger for those may return it only after a branch on TG_OP that returns OLD.
 CREATE OR REPLACE FUNCTION lazyrep_internal.keeps_every_row(function_id oid, fires_on_delete boolean) RETURNS boolean
 LANGUAGE plpgsql STABLE SET standard_conforming_strings = on AS $$
 BEGIN
@@ -54,7 +54,8 @@ BEGIN
         ELSE lanname = 'plpgsql'
             AND prosrc !~* '\mreturn\M(?!\s+(new|old|coalesce\s*\(\s*new\s*,\s*old\s*\))\s*;)'
             AND prosrc !~* '\m(new|old)"?\s*(:?=|/\*|--)|\minto\s+(strict\s+)?"?(new|old)\M(?!"?\.)|\malias\s+for\M'
-            AND (NOT fires_on_delete OR prosrc ~* '\mreturn\s+(old|coalesce)\M') END
+            AND (NOT fires_on_delete OR regexp_replace(prosrc,
+                '\mif[\s(]+tg_op\s*=\s*''delete''[\s)]+then\s+return\s+old\s*;.*', '', 'i') !~* '\mreturn\s+new\M') END
     FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid = function_id) IS TRUE;
 END $$;
 
