@@ -172,3 +172,4 @@ its time, and can name settings that no longer exist. The [manual](../README.md#
 - [Auditing SQL's corners](sql-audit.md)
 - [The time of the test suite](test-suite-time.md)
 - [Review of the tests that changed before release 0.2.0](review-of-tests-for-0.2.0.md)
+- [Review of the tests that changed before release 0.3.0](review-of-tests-for-0.3.0.md)

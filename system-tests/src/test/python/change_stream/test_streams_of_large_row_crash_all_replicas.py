@@ -74,6 +74,11 @@ def test_replicas_survive_six_consumers(cluster):
     check_consumers(cluster, 6, LARGE_ROW, [LARGE_ROW_DIGEST])
 
 
+def test_control_with_one_consumer(cluster):
+    publish_all_tables(cluster, SCHEMA)
+    check_consumers(cluster, 1, LARGE_ROW, [LARGE_ROW_DIGEST])
+
+
 def test_replicas_survive_long_numbers(cluster):
     publish_all_tables(cluster, SCHEMA)
     check_consumers(cluster, 1, LONG_NUMBERS, [LONG_NUMBERS_DIGEST] * 700)

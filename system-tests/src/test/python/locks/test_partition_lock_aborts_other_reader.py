@@ -1,6 +1,6 @@
 """LOCK TABLE of one partition aborts a writer that has read only another partition.
 
-On one server the two share no lock, and docs/sql.md names only readers of the locked table.
+On one server the two share no lock.
 Trigger: a seller, which cannot be replayed, queries the partition holds_1 by name.
   A holder locks holds_2, and commits first.
 Cause: ConflictKeyBuilder.addExclusiveReadLocks and StatementFacts.queriedTables both use the name of the root.
