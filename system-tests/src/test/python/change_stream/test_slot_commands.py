@@ -9,9 +9,10 @@ import pytest
 from support.change_stream import (Consumer, connect_for_replication, create_slot, find_stream_error, get_end_lsn,
                                    publish_all_tables, read_rows, wait_until_inactive)
 from support.cluster import PASSWORD, Cluster
+from support.home import wait_for_lease_release
 from support.imports import get_program_path
 from support.nodes import get_metric
-from support.replicas import check_replicas
+from support.replicas import check_replicas, execute_on_server
 from support.sql import execute, find_error, try_execute
 from support.waiting import wait_for_result
 
@@ -184,12 +185,29 @@ def test_pg_recvlogical_and_lag(cluster):
 
 
 def test_applier_deletes_without_replica_identity(cluster):
-    """The deletion precedes the publication of its table, and its commit follows it."""
+    """The deletion precedes the publication of its table, and its commit follows it, as in a log of release 0.2.0.
+
+    A logged publication aborts that writer, so this one is created on each server's own socket.
+    """
+    def execute_on_servers(sql):
+        for replica in 1, 2:
+            cluster.wait_for_replica(replica)
+            execute_on_server(cluster, f"replica-{replica}",
+                              f"SET TRANSACTION READ WRITE; SET session_replication_role = replica; {sql}; COMMIT")
+
     cluster.execute("DROP PUBLICATION changes; CREATE TABLE notes (id int); INSERT INTO notes VALUES (1), (2)")
+    # A transaction under the lease would commit in place, without the applier.
+    wait_for_lease_release(cluster)
     with contextlib.closing(cluster.connect(replica=2)) as connection:
         execute(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM notes WHERE id = 1")
-        cluster.execute("CREATE PUBLICATION changes FOR ALL TABLES", replica=1)
+        execute_on_servers("CREATE PUBLICATION unlogged_changes FOR ALL TABLES")
         execute(connection, "COMMIT")
         check_replicas(cluster, "TABLE notes", [(2,)])
         assert find_error(connection, "DELETE FROM notes").startswith("55000")
+        execute_on_servers("DROP PUBLICATION unlogged_changes")
+
+        execute(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM notes")
+        cluster.execute("CREATE PUBLICATION changes FOR ALL TABLES", replica=1)
+        assert find_error(connection, "COMMIT").startswith("40001")
+        check_replicas(cluster, "TABLE notes", [(2,)])
     cluster.execute("DROP TABLE notes")
